@@ -63,6 +63,11 @@ A peer often sees 200 ms more than the command. That fits its retransmission tim
 - A shadow that restarted still followed, but had lost the key of BFD's discriminators.
 - Nothing checked that the new nodes could reach the peers at all.
 
+## Found by going over and back in other tests
+
+- A router sent a stack of labels without the capability. The decoder takes that, and the encoder would not write it, so the upgrade was refused.
+- The old cluster confirmed changes of the configuration after it had fallen silent, and no peer ever saw them. It now refuses them, and its release voids those on their way.
+
 ## Not built
 
 - The simulator does not hand over, as the command and the waiting live in the runtime. The lab can go over and back before every death in any scenario or case instead.

@@ -36,6 +36,18 @@ def command(lab, verb, *words, back=False):
     return done
 
 
+def connects(number):
+    try:
+        peer = Speaker(f"198.18.1.{number}", [V4], patience=1)
+    except OSError:
+        return False
+    return not wait_for(lambda: peer.ended, 0.5)
+
+
+def duty(lab, node):
+    return json.loads(cli(lab, "--json", "show", "cluster", node=node).stdout or "{}").get("cluster", {}).get("duty")
+
+
 def stale(lab):
     """Stale routes keep their deadlines, and End-of-RIB or EoRR ends just those that were not sent again."""
     gone, keys = {}, many(9)
@@ -115,17 +127,6 @@ def operator(lab):
     assert wait_for(lambda: greedy.ended and set(client.table) == set(keys[5:]), 10)
     assert cli(lab, "peer", "disable", "198.18.1.9").returncode == 0
     lab.fault("upgrade")
-
-    def connects(number):
-        try:
-            peer = Speaker(f"198.18.1.{number}", [V4], patience=1)
-        except OSError:
-            return False
-        return not wait_for(lambda: peer.ended, 0.5)
-
-    def duty(node):
-        return json.loads(cli(lab, "--json", "show", "cluster", node=node).stdout or "{}").get("cluster", {}).get("duty")
-
     refused = not connects(1), not connects(9)
     misdirected = cli(lab, "peer", "disable", "198.18.1.2")
     say(said(cli(lab, "config", "history", node=NEW)))
@@ -133,7 +134,7 @@ def operator(lab):
     say(said(cli(lab, "cluster", "stop", "--force")))
     time.sleep(3)
     lab.fault("restart", "all")
-    is_silent = wait_for(lambda: duty(0) == "released", 20) and duty(NEW) == "speaking"
+    is_silent = wait_for(lambda: duty(lab, 0) == "released", 20) and duty(lab, NEW) == "speaking"
     lab.fault("upgrade")
     return failed(
         the_hold_down_is_lost=refused[0],
@@ -143,6 +144,34 @@ def operator(lab):
         a_clear_is_lost_on_the_way_back=connects(1),
         a_rollback_is_lost_on_the_way_back=connects(9),
         a_session_has_ended=not (client.ended or modest.ended),
+    )
+
+
+def disks(lab):
+    """Full disks and a stranger's key move nothing. After a loss of power just one cluster speaks, and `force` wakes the other."""
+    keys, client = many(1), Speaker(CLIENT, [V4])
+    lab.fault("upgrade")
+    with open(f"{lab.files}/second.toml") as file, open(f"{lab.files}/stranger.toml", "w") as stranger:
+        stranger.write(file.read() + '[[node]]\nname = "n0"\naddress = "192.0.2.10:7379"\n')
+    files = ["--from", stranger.name, "--to", f"{lab.files}/stratus.toml"]
+    stolen = lab.on(0, STRATUS, "upgrade", "run", *files, "--node", "n0")
+    full = [f"{lab.files}/n{node}/state.new" for node in (NEW, NEW + 1)]
+    for path in full:
+        os.symlink("/dev/full", path)
+    unsaved = command(lab, "run", "--timeout", "1s", back=True)
+    for path in filter(os.path.islink, full):
+        os.remove(path)
+    has_lasted = not client.ended
+    say(said(cli(lab, "cluster", "stop", "--force", node=NEW)))
+    lab.fault("restart", "all")
+    is_silent = wait_for(lambda: duty(lab, 0) == "released", 20) and not connects(1)
+    say(said(lab.on(0, STRATUS, "upgrade", "force", *files[2:], "--node", "n0", "--force")))
+    client, _source = Speaker(SLOW, [V4]), feed(2, keys)
+    return failed(
+        any_key_of_the_authority_will_do="not that of one of this cluster's nodes" in stolen.stderr,
+        full_disks_cost_sessions=unsaved.returncode == 1 and has_lasted,
+        the_old_cluster_speaks_again=is_silent,
+        force_does_not_work=wait_for(lambda: client.table, 10),
     )
 
 
@@ -198,6 +227,7 @@ RESTART = "graceful_restart = true\nlong_lived_stale_time = 100"
 ROWS = {
     stale: config(RESTART, RESTART),
     stalled: config(),
+    disks: config(),
     operator: config(outside="max_prefixes = 3"),
     differences: config(rest=ROAS),
 }

@@ -101,3 +101,24 @@ pub fn placement_of(replies: &[Reply]) -> Result<u64> {
     let first = shares().next().filter(is_whole);
     (first.map(|it| it.placement)).ok_or_else(|| failed("work is moving between nodes"))
 }
+
+#[test]
+fn an_unknown_field_is_skipped_unless_it_is_required() {
+    let later = |requires: &[&str]| {
+        let requires = requires.iter().map(|it| it.to_string()).collect();
+        let mut bytes = Session {
+            requires,
+            moves: 3,
+            ..Session::default()
+        }
+        .encode_to_vec();
+        prost::encoding::string::encode(999, &"a key chain".to_owned(), &mut bytes);
+        let session = Session::decode(&bytes[..])?;
+        require(&session.requires).map(|()| session.moves)
+    };
+    assert_eq!(later(&[]), Ok(3));
+    assert_eq!(
+        later(&["tcp-ao"]),
+        Err(refused("this release cannot carry \"tcp-ao\""))
+    );
+}

@@ -29,10 +29,7 @@ impl Tap {
             four_byte_as: true,
             max_message: bgp::MAX_EXTENDED_MESSAGE,
             add_path_out: session.add_path_in,
-            most_labels: bgp::ByFamily::from_fn(|it| match session.most_labels[it] {
-                0 => 0,
-                _ => bgp::MOST_LABELS,
-            }),
+
             ..*session
         }
     }
@@ -60,7 +57,9 @@ impl Tap {
         out: &mut Vec<Run>,
     ) -> Result<usize> {
         const ROUTE_BYTES: usize = 16;
-        let (dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
+        let (mut dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
+        // Some routers send stacks of labels without the capability, and the decoder takes them.
+        dialect.most_labels.fill(bgp::MOST_LABELS);
         let (mut all, mut bytes) = (Vec::<Alike>::new(), 0);
         while bytes < most_bytes && !self.is_empty() {
             let Some(name) = self.names.pop() else {
@@ -120,4 +119,36 @@ impl Alike {
         run.updates = updates.into();
         Ok(run)
     }
+}
+
+#[test]
+fn import_policy_still_sees_what_was_discarded_from_a_route() {
+    // An ATOMIC_AGGREGATE must be empty, so this one is discarded. The AS path has two-byte numbers.
+    let attrs = [
+        0x40, 1, 1, 0, 0x40, 2, 4, 2, 1, 0, 7, 0x40, 3, 4, 10, 0, 0, 1, 0x40, 6, 1, 0,
+    ];
+    let message = [&[0xff; 16][..], &[0, 47, 2, 0, 0, 0, 22], &attrs, &[8, 10]].concat();
+    let (dialect, mut decoder, mut routes) = (
+        Dialect::default(),
+        bgp::Decoder::default(),
+        AdjIn::default(),
+    );
+    let Ok(bgp::Message::Update(update)) = decoder.decode(&message, &dialect) else {
+        panic!()
+    };
+    let (received, announced) = update.received().next().unwrap();
+    routes.announce(received, announced, |_, _| {});
+    let (received, mut runs) = (received.to_vec(), Vec::new());
+    Tap::default()
+        .read((&routes, &dialect), usize::MAX, &mut runs)
+        .unwrap();
+    let Ok(bgp::Message::Update(copy)) = decoder.decode(&runs[0].updates, &Tap::dialect(&dialect))
+    else {
+        panic!()
+    };
+    assert_eq!(runs[0].discarded[..], [6, 0, 1]);
+    assert_eq!(
+        Attributes::join_dropped(copy.announced().next().unwrap().0, &runs[0].discarded),
+        received
+    );
 }

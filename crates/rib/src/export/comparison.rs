@@ -256,3 +256,32 @@ impl Holds {
         }
     }
 }
+
+#[test]
+fn each_peer_is_corrected_only_in_what_it_may_see() {
+    let path = |id: u8, content: u8, source: u8, target| handover::Path {
+        id: id.into(),
+        content: content.into(),
+        hidden_from: vec![10, 0, 0, source].into(),
+        targets: vec![target],
+        announcement: vec![b'+', b'0' + id, content].into(),
+        withdrawal: vec![b'-', b'0' + id].into(),
+    };
+    let routes = vec![handover::Correction {
+        name: "65000:1:10.0.0.0/24".into(),
+        held: vec![
+            path(1, b'a', 1, 7),
+            path(2, b'b', 2, 7),
+            path(3, b'c', 3, 8),
+        ],
+        due: vec![path(1, b'a', 1, 7), path(2, b'd', 4, 8)],
+    }];
+    let all = Corrections::new(handover::Corrections { routes }).unwrap();
+    let sent = |peer, target: Option<u64>| {
+        let filter = target.map(|it| TargetFilter::from_iter([it..=it]));
+        let slices = all.cut_for([10, 0, 0, peer].into(), filter.as_ref());
+        String::from_utf8(slices.iter().flat_map(Slice::bytes).collect()).unwrap()
+    };
+    assert_eq!([9, 3, 4].map(|it| sent(it, None)), ["+2d-3", "+2d", "-2-3"]);
+    assert_eq!([7, 8, 9].map(|it| sent(9, Some(it))), ["-2", "+2d-3", ""]);
+}

@@ -174,6 +174,17 @@ impl Replica {
                 else {
                     return Err(malformed(&"it is no UPDATE"));
                 };
+                // The comparison would not miss a path that is not the best (P2).
+                let costs_routes = |it: &&bgp::Fault| {
+                    it.verdict > bgp::Verdict::Discard
+                        || matches!(
+                            it.problem,
+                            bgp::Problem::Route(_) | bgp::Problem::RouteType(_)
+                        )
+                };
+                if let Some(fault) = update.faults.iter().find(costs_routes) {
+                    return Err(malformed(fault));
+                }
                 for withdrawn in update.withdrawn() {
                     (self.routes)
                         .withdraw(withdrawn, |shard, it| changed(run.epoch, shard, it, None));

@@ -17,7 +17,16 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) async fn submit(handle: &Handle, change: Change) -> Result<()> {
-    handle.submit(change).await.map_err(failed)?.map_err(failed)
+    handle
+        .submit(change)
+        .await
+        .map_err(failed)?
+        .map_err(|refusal| match refusal {
+            cluster::Refusal::DrainNotSaved => {
+                failed("a majority of the nodes cannot save; look for full disks")
+            }
+            other => failed(other),
+        })
 }
 
 impl Service {
