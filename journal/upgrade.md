@@ -68,6 +68,12 @@ A peer often sees 200 ms more than the command. That fits its retransmission tim
 - A router sent a stack of labels without the capability. The decoder takes that, and the encoder would not write it, so the upgrade was refused.
 - The old cluster confirmed changes of the configuration after it had fallen silent, and no peer ever saw them. It now refuses them, and its release voids those on their way.
 
+## Found by an independent tester
+
+- The confirmed change above, too (bug 702).
+- A command that a second one had overtaken said that the old cluster still spoke, after the new one had begun to (700).
+- SIGTERM never ended the last nodes of a released cluster, which kept its majority for sessions that it no longer had. It also logged those as lost (701).
+
 ## Not built
 
 - The simulator does not hand over, as the command and the waiting live in the runtime. The lab can go over and back before every death in any scenario or case instead.

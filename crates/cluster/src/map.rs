@@ -244,6 +244,11 @@ impl Map {
         self.slots.get(usize::from(slot.0))
     }
 
+    /// Whether any slot may have a session.
+    pub fn has_sessions(&self) -> bool {
+        self.slots.iter().any(|it| it.content > Content::Nothing)
+    }
+
     /// Whether decisions must hear from a slot: it is served, or has routes and may be served again.
     pub fn is_awaited(&self, slot: &Slot) -> bool {
         slot.content == Content::Routes || self.tenure(slot.owner).is_some()

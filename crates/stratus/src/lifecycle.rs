@@ -216,12 +216,15 @@ async fn leave(handle: &Handle) {
     let me = NodeId::of(&handle.name);
     let ask = || tokio::spawn(ask_to_leave(handle.clone()));
     let (mut asking, mut said) = (ask(), String::new());
-    let mut last_served = Instant::now();
+    let (asked, mut last_served) = (Instant::now(), Instant::now());
     loop {
         sleep(crate::handle::STATUS_POLL).await;
         let Ok(status) = handle.status().await else {
             continue;
         };
+        if (status.map.as_ref()).is_some_and(|it| is_of_no_use(it, asked)) {
+            return info!("stopping at once, as this cluster is silent");
+        }
         if status.settings.nodes.len() == 1 {
             warn!("this node is the whole cluster, so its sessions end");
             return stop_alone(handle).await;
@@ -258,6 +261,17 @@ async fn leave(handle: &Handle) {
         if asking.is_finished() && !status.redundancy.leaving.contains(&me) {
             asking = ask();
         }
+    }
+}
+
+/// The cluster that has been given the sessions may still have to ask whether that is so.
+fn is_of_no_use(map: &cluster::Map, asked: Instant) -> bool {
+    match map.duty {
+        cluster::Duty::Shadow => true,
+        cluster::Duty::Released(_) => {
+            !map.has_sessions() || asked.elapsed() >= crate::upgrade::FORGET_AFTER
+        }
+        _ => false,
     }
 }
 

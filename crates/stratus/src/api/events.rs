@@ -161,6 +161,7 @@ fn lost_sessions(
     log.open_sessions().filter_map(|(peer, then)| {
         let now = SlotLife::of(peer, map)?;
         let reason = match now.generation == then.generation {
+            _ if !map.duty.speaks() => "it was handed over",
             true => "all its copies were lost",
             false => "the cluster started afresh",
         };
@@ -209,13 +210,18 @@ impl Api {
             let lost =
                 Vec::from_iter(lost_sessions(log, &view.map).filter(|it| open.contains(&it.0)));
             for &(session @ (peer, _), reason) in &lost {
-                tracing::warn!(%peer, "session ended: {reason}");
-                let text = format!("session ended: {reason}");
+                let text = match view.map.duty.speaks() {
+                    true => {
+                        tracing::warn!(%peer, "session ended: {reason}");
+                        format!("session ended: {reason}")
+                    }
+                    false => "session handed over to another cluster".to_owned(),
+                };
                 let (_, event, _) = self.event(Instant::now(), Some(peer), text, Effect::None);
                 log.write_loss(session, event, reason);
             }
             log.trim();
-            lost.len() as u64
+            lost.len() as u64 * u64::from(view.map.duty.speaks())
         };
         let count = move |worker: &mut node::Worker, _| worker.count_lost_sessions(count);
         Ok(self.handle.on_worker(node::Threads::LOG, count).await?)

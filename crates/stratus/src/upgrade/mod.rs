@@ -7,3 +7,6 @@
 mod channel;
 pub(crate) mod command;
 pub(crate) mod service;
+
+/// Released sessions are freed only after this, as that takes processors which the new cluster may need at first.
+pub(crate) const FORGET_AFTER: std::time::Duration = std::time::Duration::from_secs(10);

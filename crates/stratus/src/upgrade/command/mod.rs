@@ -117,8 +117,15 @@ pub(crate) async fn run(order: &Order) -> anyhow::Result<Outcome> {
         && upgrade.old.step_anywhere(Kind::Withdraw).await.is_ok()
     {
         _ = upgrade.new.step_anywhere(Kind::Abandon).await;
-        return outcome.context("nothing has moved, and the old cluster still speaks");
+        // Another run of the command may have taken its place.
+        if upgrade.old.refresh().await.is_ok() && upgrade.old.status.duty() == Duty::Speaking {
+            return outcome.context("nothing has moved, and the old cluster still speaks");
+        }
     }
+    let outcome = outcome.and_then(|it| {
+        ensure!(it.pause_ms.is_some() || order.is_check, "routes differ");
+        Ok(it)
+    });
     outcome.context("see `stratus show cluster` on both clusters for which of them speaks")
 }
 

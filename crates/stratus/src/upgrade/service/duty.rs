@@ -10,11 +10,13 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::{LONGEST_WAIT, Service};
-use crate::{handle::Handle, links::Tls, upgrade::channel::Client};
+use crate::{
+    handle::Handle,
+    links::Tls,
+    upgrade::{FORGET_AFTER, channel::Client},
+};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Freeing a table takes processors that the new cluster may need at first.
-const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) async fn submit(handle: &Handle, change: Change) -> Result<()> {
     handle
@@ -149,11 +151,7 @@ pub(super) async fn watch(handle: Handle, tls: Rc<Tls>) {
             log_change(&known, &map.duty);
             (known, since, source) = (map.duty.clone(), Instant::now(), None);
         }
-        let has_sessions = || {
-            map.slots
-                .iter()
-                .any(|it| it.content > cluster::Content::Nothing)
-        };
+
         let step = match &known {
             &Duty::Paused {
                 round, longest_ms, ..
@@ -161,7 +159,7 @@ pub(super) async fn watch(handle: Handle, tls: Rc<Tls>) {
                 warn!("the pause for an upgrade has taken too long, so this cluster goes on");
                 DutyStep::Resume(round)
             }
-            Duty::Released(_) if since.elapsed() >= FORGET_AFTER && has_sessions() => {
+            Duty::Released(_) if since.elapsed() >= FORGET_AFTER && map.has_sessions() => {
                 DutyStep::Forget
             }
             Duty::Following(attempt, nodes) => {
