@@ -81,6 +81,8 @@ pub(crate) const MOST_FALLBACKS: u8 = 16;
 pub(crate) const POSTPONED_ROUTES: usize = sized(8192, 64);
 /// A round gathers for no more calls of `cool`, as clients keep their old routes meanwhile: 5 s.
 pub(crate) const GATHERING_COOLS: u32 = sized(50, 2) as u32;
+/// It waits for its barrier for no more: 1 s. Only withdrawals need wait for one that stands still.
+pub(crate) const PROVING_COOLS: u32 = sized(10, 2) as u32;
 /// Beyond so many paths to one route, which take a few milliseconds to rank, peers are closed.
 pub(crate) const CROWDED_ROUTE: usize = 4096;
 /// Beyond so many paths that may be chosen, a location does not compare them all again for each that it takes.

@@ -46,17 +46,17 @@ impl Sweeps {
     pub(super) fn watch_floods(
         &mut self,
         shards: &mut Shards,
-        table: &LocRib,
+        (table, may_postpone): (&LocRib, bool),
         sent: &mut Sent,
         now: Instant,
     ) -> Option<Instant> {
-        if shards.take_flooded() {
+        if shards.take_flooded() && may_postpone {
             self.flooded_until = Some(now + PAUSE + sent.distance * PAUSE_ROUND_TRIPS);
         }
         self.flooded_until.take_if(|it| *it <= now);
         shards.pace_floods(self.flooded_until.is_some(), table);
         sent.is_gathering =
-            self.flooded_until.is_some() && shards.round_age().is_none() && shards.has_postponed();
+            self.flooded_until.is_some() && shards.round_age().is_none() && shards.postponed() > 0;
         self.flooded_until
     }
 

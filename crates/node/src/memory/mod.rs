@@ -95,6 +95,11 @@ pub(crate) struct Holders<'a> {
 }
 
 impl Memory {
+    /// A node that is nearly full must see what a peer's routes cost in the Loc-RIB as they come.
+    pub(crate) fn allows_postponing(&self) -> bool {
+        !self.payers.is_counting()
+    }
+
     pub(crate) fn new(groups: usize) -> Memory {
         Memory {
             stats: MemoryStats::default(),
@@ -281,7 +286,7 @@ impl Memory {
             charges: BTreeMap::new(),
             unread: Vec::new(),
             announced: holders.shards.take_announced(),
-            undecided: holders.shards.backlog(),
+            undecided: holders.shards.backlog() + holders.shards.postponed(),
             is_taking_on_work: !joined.is_empty() || holders.has_read,
             has_given_up_work: work[0] < had[0] || has_lost_shards,
             is_copying: !table.is_ready(),

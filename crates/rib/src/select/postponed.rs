@@ -27,9 +27,8 @@ use crate::{
     LocRib, LogIndex, ShardId,
     batch::PartWriter,
     family::TableFormat,
-    limits::{GATHERING_COOLS, POSTPONED_ROUTES},
+    limits::{GATHERING_COOLS, POSTPONED_ROUTES, PROVING_COOLS},
     loc_rib::{Home, Table},
-    tables::each_table,
 };
 
 /// One shard's part.
@@ -77,7 +76,7 @@ impl<F: TableFormat> Postponed<F> {
         } else if counts {
             let may_wait = queue.is_fed_a_flood
                 && self.statement == Statement::InForce
-                && self.gathered.len() + self.in_round < POSTPONED_ROUTES;
+                && self.len() < POSTPONED_ROUTES;
             match may_wait {
                 true => self.gathered.push(round::listed::<F>(home(), key)),
                 false => queue.changed.push_back(key.clone()),
@@ -85,8 +84,12 @@ impl<F: TableFormat> Postponed<F> {
         }
     }
 
+    fn len(&self) -> usize {
+        self.gathered.len() + self.in_round
+    }
+
     pub(super) fn is_empty(&self) -> bool {
-        self.gathered.len() + self.in_round == 0
+        self.len() == 0
     }
 
     /// The memory that it takes.
@@ -105,11 +108,13 @@ pub(super) struct Rounds<F: TableFormat> {
     stage: Stage,
     pub(super) round: Round<F>,
     /// As [`Shards::pace_floods`] last said.
-    is_flooded: bool,
+    pub(super) is_flooded: bool,
     /// The calls of [`Shards::cool`] since the round began.
     pub(super) age: u32,
     /// Its age when it stopped gathering.
     gathered_for: u32,
+    /// Its barrier has finished in time, so it has all that was acknowledged before its index.
+    is_whole: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -171,8 +176,12 @@ impl<F: TableFormat> PathTable<F> {
                 rounds.stage = Stage::Proving(index, queue.demand_barrier());
                 rounds.gathered_for = rounds.age;
             }
-            Stage::Proving(index, barrier) if queue.is_finished(barrier) => {
-                rounds.stage = Stage::Releasing(index);
+            Stage::Proving(index, barrier)
+                if queue.is_finished(barrier)
+                    || rounds.age >= rounds.gathered_for + PROVING_COOLS =>
+            {
+                (rounds.stage, rounds.is_whole) =
+                    (Stage::Releasing(index), queue.is_finished(barrier));
                 rounds
                     .round
                     .begin(self.shards.iter_mut().flatten().flat_map(|held| {
@@ -232,7 +241,7 @@ impl<F: TableFormat> PathTable<F> {
                     *statement = Statement::Proposed(index);
                     go_on.push(shard);
                 }
-                (Statement::InForce, true) => go_on.push(shard),
+                (Statement::InForce, true) if self.rounds.is_whole => go_on.push(shard),
                 (Statement::InForce, false) | (Statement::Reviewed, _) => {
                     *statement = Statement::None;
                     stop.push(shard);
@@ -245,6 +254,14 @@ impl<F: TableFormat> PathTable<F> {
         batch.state_postponed(None, &stop);
         self.rounds.stage = [Stage::Gathering, Stage::Idle][usize::from(is_over)];
         self.rounds.age = 0;
+    }
+
+    fn postponed(&self) -> usize {
+        self.shards
+            .iter()
+            .flatten()
+            .map(|it| it.postponed.len())
+            .sum()
     }
 
     fn deciding_age(&self) -> Option<u32> {
@@ -299,10 +316,9 @@ impl Shards {
         self.store.sweeps.changed += routes as u64;
     }
 
-    /// Whether some route may wait for its round.
-    pub fn has_postponed(&self) -> bool {
-        let each = each_table!(&self.tables, table => table.shards.iter().flatten().all(|it| it.postponed.is_empty()));
-        each.contains(&false)
+    /// How many routes may wait for their round.
+    pub fn postponed(&self) -> usize {
+        self.tables.ipv4.postponed() + self.tables.ipv6.postponed()
     }
 
     /// For how many calls of [`Shards::cool`] a round has been deciding, if any is.

@@ -144,6 +144,11 @@ pub(super) struct Census {
 }
 
 impl Payers {
+    /// Whether routes take over three quarters of their room, so that growth counts against peers.
+    pub(super) fn is_counting(&self) -> bool {
+        self.baselines[1].is_some()
+    }
+
     /// The peers to close. Those that have been are named again until their memory is free.
     pub(super) fn name(&mut self, census: &Census, now: Instant) -> Vec<(IpAddr, Excess)> {
         let charges = census.charges.iter();
@@ -182,7 +187,7 @@ impl Payers {
                 None => *baseline = Some(Baseline::at(census)),
             }
         }
-        let is_counting = self.baselines[1].is_some();
+        let is_counting = self.is_counting();
         self.arrears.follow(census, is_counting, now);
         self.peak.follow(census, is_counting);
         self.last = Baseline::at(census);

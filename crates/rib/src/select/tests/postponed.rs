@@ -173,3 +173,19 @@ fn a_node_that_follows_decides_the_routes_of_an_origin_together_with_the_other()
     }
     assert!((ROUTES / 3..ROUTES * 2 / 3).contains(&follower.routes_from(&from)));
 }
+
+#[test]
+fn a_barrier_that_stands_still_holds_up_markers_but_no_announcement() {
+    let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));
+    let began = owner.table.changed();
+    owner.flood(&from, Some(1));
+    for _ in 0..10 {
+        owner.shards.cool();
+        owner.shards.pace_floods(true, &owner.table);
+        owner.shards.advance_rounds();
+        owner.settle();
+    }
+    assert_eq!(owner.routes_from(&from), ROUTES);
+    assert!(owner.table.barrier() < owner.table.changed());
+    assert!(owner.table.postponed_since().is_some_and(|it| it <= began));
+}
