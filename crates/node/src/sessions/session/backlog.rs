@@ -10,6 +10,9 @@ const CAUGHT_UP: Duration = Duration::from_millis(100);
 /// So many changes without catching up are a flood, and so are so many new routes in a row.
 const CHANGES: usize = 16 << 10;
 const NEW_ROUTES: usize = 512;
+/// Routes that are longer on average keep waiting at their peer. Sending all that shards can gather of
+/// those could take longer than 30 s (P3).
+const ROUTE_BYTES: usize = 128;
 
 /// So many routes of a flood may be recorded and not parsed, which takes some 15 ms. Every withdraw barrier
 /// waits for those, and markers cannot tell, as they set out behind the parser.
@@ -52,7 +55,11 @@ impl Backlog {
 
     /// How much input may wait for the parser in one room, if that has a limit.
     pub(super) fn most_unparsed_bytes(&self) -> Option<usize> {
-        (self.is_large()).then(|| UNPARSED_ROUTES * self.latest[0].div_ceil(self.latest[1].max(1)))
+        (self.is_large()).then(|| UNPARSED_ROUTES * self.route_bytes())
+    }
+
+    fn route_bytes(&self) -> usize {
+        self.latest[0].div_ceil(self.latest[1].max(1))
     }
 
     fn is_large(&self) -> bool {
@@ -63,6 +70,7 @@ impl Backlog {
     pub(super) fn is_flood(&self, offset: u64, now: Instant) -> bool {
         (self.waited).is_some_and(|(at, end)| offset <= end || now < at + CAUGHT_UP)
             && self.is_large()
+            && self.route_bytes() <= ROUTE_BYTES
     }
 }
 
@@ -103,6 +111,17 @@ mod tests {
                 backlog.most_unparsed_bytes(),
                 Some(route_bytes * UNPARSED_ROUTES)
             );
+        }
+    }
+
+    #[test]
+    fn routes_with_long_attributes_are_no_flood() {
+        for (bytes, is_flood) in [(100, true), (1000, false)] {
+            let (mut backlog, now) = (Backlog::default(), Instant::now());
+            backlog.note_input(1, true, now);
+            backlog.note_update(1000, 1000);
+            backlog.note_size(1000 * bytes, 1000);
+            assert_eq!(backlog.is_flood(1, now), is_flood);
         }
     }
 
