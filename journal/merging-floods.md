@@ -20,14 +20,15 @@ In the first row the workers were busy for 80 to 96% of the time. So work binds,
 
 ## What we do
 
-- **The session labels a flood.** Its peer has to wait for us, and has sent 512 new routes in a row, or 16,384 changes without catching up. No rate would do: on a busy machine a paced flap and a burst both bring 100,000 routes a second.
-  The first test takes in the small tables of a load, and the second leaves out a burst that catches up after a failover.
+- **The session labels a flood.** Its peer has to wait for us, and has sent 512 new routes or 4,096 withdrawals in a row. No rate would do: on a busy machine a paced flap and a burst both bring 100,000 routes a second.
+  A flood that only replaces routes is paced as before.
 - **Shards gather floods in rounds,** until they pause or for 5 s. Markers then return quickly, and credit grows to what parsing can take. One barrier proves all that was gathered, which saves every node a fallback and a second change.
 - **A postponed route counts as queued,** like one that a sweep has found. So no rule of the withdraw barrier or of policy versions changes. Input without the label has its route decided at once, also if its path loses.
 - **The log says since when each shard postpones,** and a shard does not begin before that statement has come back and a barrier has followed. A table begins with a proof that its node is current, so it sees every statement that matters.
   End-of-RIB waits until all shards have stated a later index, and until the peer's ranges are as new as that. Each round raises the index, so an endless flood costs two rounds at most (bugs 630 and 631).
   A new owner inherits the statement, and takes it back after its review.
 - **All nodes decide by home, abreast.** A node whose credit allows more tells the others how far it has gone, and they follow. There is no leader, and a node that is out of step goes by its own credit.
+- **Announcements wait for no stalled barrier.** After 1 s a round goes on unproven, and does not raise its index. A node whose routes take three quarters of their memory postpones nothing, as growth is charged by the input that comes with it.
 - **Only unicast is postponed.** In other families a route can move to another key, and its withdrawal must not overtake it.
 
 ## What each step gained
@@ -42,6 +43,27 @@ Single runs on 32 quiet cores. Here `withdraw` is that of `kestrel-bystander`, w
 | and sender threads, a longer queue and passes twice as far apart | 4.3 s (53) | 6.1 s (102) | 33 GB | 188 ms |
 
 Like the second row, `back-to-back` took 8.2 s, the load of `kestrel-sites` 8.1 s, and `peel` on five nodes 5.9 s.
+
+Then nodes went by home, each trip added 3,000 routes and not 6,000, and only 16,000 routes were acknowledged ahead of the parser. Those three were not timed apart. Floods were still labelled after 16,384 changes of any kind.
+The host was noisy for the first four of these single runs, as `join` shows, which takes 2.2 s on a quiet one. A star marks passes of up to 32,768 changes, which the product does not have, as no run showed that they help.
+
+| | `join` | `load` | `withdraw` | its bytes | bystanders' p99 |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-bystander` | 3.4 s | 8.0 s (111) | 8.9 s (139) | 23 GB | 122 ms |
+| with a queue of 25 ms while gathering, and freed pages kept* | 3.7 s | 6.9 s (80) | 11.8 s (156) | 25 GB | 177 ms |
+| with 6,000 routes and 35 ms a trip, and freed pages kept* | 2.7 s | 5.1 s (67) | 8.0 s (126) | 24 GB | 139 ms |
+| `kestrel`, with freed pages kept* | 2.4 s | 5.0 s (73) | 5.6 s (74) | 24 GB | |
+| `kestrel`, quiet | | 4.4 s (59) | | | |
+| `kestrel-sites`, quiet, with that queue of 25 ms* | | 7.3 s (67) | | | |
+| `kestrel-kill` on five nodes, quiet and without its deaths* | 2.0 s | 2.9 s (31) | `peel`: 4.3 s (48) | 29 GB | |
+
+Bystanders were timed for the first 5 s of the withdrawal. In the fourth row `announce` took 5.6 s (68) and 21 GB.
+
+## What is left
+
+- A load is 2 s of input and 2.3 s of deciding. One node is full during the input, most likely by parsing several full tables as owner and standby.
+- A flap takes 70 s of the nodes' processor time and 28 of the lab's, which is 3.1 s of 32 cores. Its second of input does not overlap the rest, and workers are then busy for only 70% of the time, which is the price of a short queue.
+- Bystanders wait longest in a flood's first half second, before the shards' statements are in force.
 
 ## The options
 
@@ -75,6 +97,7 @@ Nothing told export what was postponed, so a client that joined got its End-of-R
 - That the order of a round does not matter. A tenth of the lab's prefixes lie far from their origin's others, and each took an UPDATE of its own.
 - That equal credits stay equal. One that is only ever multiplied does not, so each trip now adds the same amount to every node's.
 - That markers see every queue. They set out behind the parser, which had never been the slowest stage before.
+- That a peer which makes 16,384 changes without catching up is flooding. On four busy nodes, plain churn then seems to have been gathered, and waited 3.6 s and not 1.
 - That a restart could wait until nothing is postponed. One peer that flooded on kept End-of-RIB away.
 
 ## The price

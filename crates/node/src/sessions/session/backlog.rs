@@ -1,15 +1,18 @@
 //! Whether a peer's input is a *flood*, whose routes the shards may postpone.
 //!
 //! Postponing costs a route seconds, so the peer must be sending faster than we take its input. It must also be
-//! sending a table, or have done so for longer than a burst needs to catch up after a failover.
+//! announcing or withdrawing a table. Churn is no flood, however far behind a failover or overload has left it.
 
 use std::time::{Duration, Instant};
 
 /// A peer that has not had to wait for this long has caught up.
 const CAUGHT_UP: Duration = Duration::from_millis(100);
-/// So many changes without catching up are a flood, and so are so many new routes in a row.
-const CHANGES: usize = 16 << 10;
-const NEW_ROUTES: usize = 512;
+/// So many new routes in a row are a table, and so are so many withdrawals.
+const NEW_ROUTES: isize = 512;
+const WITHDRAWALS: isize = 4096;
+/// Any other change takes so many off that count. A router goes on reporting churn while it sends a table.
+const SETBACK: isize = 8;
+
 /// Routes that are longer on average keep waiting at their peer. Sending all that shards can gather of
 /// those could take longer than 30 s (P3).
 const ROUTE_BYTES: usize = 128;
@@ -23,8 +26,8 @@ pub(super) struct Backlog {
     /// When the peer was last waiting for us, and how much it had sent by then.
     waited: Option<(Instant, u64)>,
     is_waiting: bool,
-    changes: usize,
-    new_routes: usize,
+    /// The new routes in a row, or below zero the withdrawals.
+    trend: isize,
     /// The bytes and the changes of the latest UPDATEs.
     latest: [usize; 2],
 }
@@ -33,18 +36,17 @@ impl Backlog {
     /// Input has come up to `received`, and the peer now `has_to_wait` for credit or its window, or not.
     pub(super) fn note_input(&mut self, received: u64, has_to_wait: bool, now: Instant) {
         let has_waited = std::mem::replace(&mut self.is_waiting, has_to_wait);
-        if !has_waited && self.waited.is_none_or(|it| now >= it.0 + CAUGHT_UP) {
-            self.changes = 0;
-        }
         if has_waited || has_to_wait {
             self.waited = Some((now, received));
         }
     }
 
-    /// An UPDATE has made so many changes, and has added so many routes to the Adj-RIB-In.
-    pub(super) fn note_update(&mut self, changes: usize, added: usize) {
-        self.changes += changes;
-        self.new_routes = (self.new_routes + added) * usize::from(added > 0);
+    /// An UPDATE has made so many changes, by which the Adj-RIB-In has had this `growth`.
+    pub(super) fn note_update(&mut self, changes: isize, growth: isize) {
+        let sign = self.trend.signum();
+        let others = changes - (sign * growth).max(0);
+        let kept = (self.trend.abs() - SETBACK * others).clamp(0, 2 * WITHDRAWALS);
+        self.trend = sign * kept + growth;
     }
 
     pub(super) fn note_size(&mut self, bytes: usize, changes: usize) {
@@ -63,7 +65,7 @@ impl Backlog {
     }
 
     fn is_large(&self) -> bool {
-        self.changes >= CHANGES || self.new_routes >= NEW_ROUTES
+        self.trend >= NEW_ROUTES || self.trend <= -WITHDRAWALS
     }
 
     /// Whether the UPDATE that ends at `offset` is part of a flood.
@@ -80,22 +82,31 @@ mod tests {
 
     /// Twenty bursts of so many UPDATEs of 1,000 routes. The peer has to wait after each UPDATE for
     /// which `waits` says so. Returns how many were of a flood.
-    fn flooded(updates: u64, gap_ms: u64, added: usize, waits: impl Fn(u64) -> bool) -> usize {
+    fn flooded(updates: u64, gap_ms: u64, growth: isize, waits: impl Fn(u64) -> bool) -> usize {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
         let is_flood = |&number: &u64| {
             let now = start + Duration::from_millis(number / updates * gap_ms);
             backlog.note_input(number + 1, waits(number % updates), now);
             let is_flood = backlog.is_flood(number + 1, now);
-            backlog.note_update(1000, added);
+            backlog.note_update(1000, growth);
             is_flood
         };
         (0..20 * updates).filter(is_flood).count()
     }
 
     #[test]
-    fn a_peer_that_keeps_catching_up_is_no_flood_however_much_it_sends() {
+    fn neither_a_peer_that_never_waits_nor_churn_is_a_flood() {
         assert_eq!(flooded(30, 10, 1000, |_| false), 0);
-        assert_eq!(flooded(16, 110, 0, |it| it < 15), 0);
+        assert_eq!(flooded(30, 10, 0, |_| true), 0);
+    }
+
+    #[test]
+    fn a_little_churn_does_not_end_a_table_and_much_begins_none() {
+        for (one_in, is_large) in [(20, true), (4, false)] {
+            let mut backlog = Backlog::default();
+            (1..100_000).for_each(|it| backlog.note_update(1, (it % one_in != 0).into()));
+            assert_eq!(backlog.is_large(), is_large);
+        }
     }
 
     #[test]
@@ -104,7 +115,7 @@ mod tests {
         assert_eq!(backlog.most_unparsed_bytes(), None);
         for route_bytes in [20, 4] {
             for _ in 0..50 {
-                backlog.note_update(1000, 0);
+                backlog.note_update(1000, 1000);
                 backlog.note_size(1000 * route_bytes - 20, 1000);
             }
             assert_eq!(
@@ -128,6 +139,6 @@ mod tests {
     #[test]
     fn a_table_is_a_flood_at_once_and_a_flap_soon_however_long_the_window_stays_shut() {
         assert_eq!(flooded(5, 900, 1000, |it| it == 4), 96);
-        assert_eq!(flooded(5, 900, 0, |it| it == 4), 79);
+        assert_eq!(flooded(5, 900, -1000, |it| it == 4), 95);
     }
 }
