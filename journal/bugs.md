@@ -517,6 +517,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 622 | [a node exited if one thread stalled while it copied the Loc-RIB](bugs/bug-622-starting-node-fills-a-mailbox.md) | mended |
 | 630 | [End-of-RIB passed routes whose decisions were postponed](bugs/bug-630-end-of-rib-passes-postponed-routes.md) | mended |
 | 631 | [one peer's flood kept a restart from ending](bugs/bug-631-flood-prolongs-a-restart.md) | mended |
+| 670 | [hundreds of lagging clients took minutes to catch up](bugs/bug-670-lagging-crowd-is-encoded-alone.md) | mended |
 | 680 | [groups that shared their first table were not sent our default route](bugs/bug-680-shared-first-table-lacks-default-route.md) | mended |
 | 650 | [a BMP collector kept the routes of a stopped cluster](bugs/bug-650-stopped-cluster-tells-no-collector.md) | mended |
 | 675 | [one large round made a busy cluster wait 160 ms for a dead node](bugs/bug-675-spike-disables-suspension.md) | mended |

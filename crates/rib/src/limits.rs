@@ -39,6 +39,8 @@ pub(crate) const NEAR_CHANGES: usize = sized(8192, 24);
 pub(crate) const LINK_CHANGES: usize = sized(65_536, 60);
 /// A page in which a peer has missed so many changes may be encoded for all views at once.
 pub(crate) const BUSY_PAGE_CHANGES: usize = sized(64, 1);
+/// A page that is pinned at so many indexes is not encoded from each of them.
+pub(crate) const CROWD_VIEWS: usize = 16;
 /// A table that gains so many routes between two trims is being loaded.
 pub(crate) const LOADED_ROUTES: usize = sized(8192, 16);
 /// A crowd waits out a load only once chunks have less than this budget for each route. The chain takes a third.

@@ -242,8 +242,7 @@ impl Pull<'_> {
         if link.to >= lane.holds.moved_up_to {
             lane.holds.moved_up_to = LogIndex(0);
         }
-        let oldest = self.tally.oldest_followed.get_or_insert(link.to);
-        *oldest = link.to.min(*oldest);
+        self.tally.note_followed(link.to);
         true
     }
 

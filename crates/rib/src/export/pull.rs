@@ -62,6 +62,8 @@ struct Backlog<'a> {
     lane: Lane<'a>,
     views: Vec<View>,
     next: Position,
+    /// The ranges that are older than this go first, in order of position.
+    calm_since: Option<LogIndex>,
 }
 
 pub(super) struct Pull<'a> {
@@ -93,6 +95,12 @@ pub(super) struct Tally {
     pub(super) needless_routes: usize,
 }
 
+impl Tally {
+    pub(super) fn note_followed(&mut self, index: LogIndex) {
+        self.oldest_followed = Some(self.oldest_followed.map_or(index, |it| it.min(index)));
+    }
+}
+
 impl Pull<'_> {
     pub(super) fn run<'l>(&mut self, lanes: impl Iterator<Item = Lane<'l>>) {
         let mut backlogs = Vec::new();
@@ -105,6 +113,7 @@ impl Pull<'_> {
             match views.is_empty() {
                 true => self.finish(&mut lane),
                 false => backlogs.push(Backlog {
+                    calm_since: self.calm_since(&lane),
                     lane,
                     views,
                     next: Span::ALL.start,
@@ -259,6 +268,18 @@ impl Pull<'_> {
 
     /// Takes one step of the oldest view.
     fn send_bulk(&mut self, backlog: &mut Backlog<'_>) {
+        if let Some(since) = backlog.calm_since {
+            let rest = Span::new(backlog.next, Span::ALL.end);
+            let first = (backlog.lane.holds.ranges.within(rest)).find(|it| it.1.index < since);
+            if let Some((range, view)) = first {
+                let past = self.past(&backlog.lane, view);
+                return match self.step(&mut backlog.lane, &past, range, Work::Bulk) {
+                    Some(end) => backlog.next = end,
+                    None => (backlog.views, backlog.calm_since) = (Vec::new(), None),
+                };
+            }
+            (backlog.calm_since, backlog.next) = (None, Span::ALL.start);
+        }
         let Some(&view) = backlog.views.last() else {
             return;
         };
@@ -296,6 +317,11 @@ impl Pull<'_> {
             && lane.holds.family.is_constrained()
             && !self.steps.demand.must_wait()
             && let Some(end) = self.take_common_page(lane, past, &spans, work)
+        {
+            return Some(if end < all.end { end } else { within.end });
+        }
+        if (past.scope, past.is_near) == (Scope::Changed, false)
+            && let Some(end) = self.merge_page(lane, past, spans[0], work)
         {
             return Some(if end < all.end { end } else { within.end });
         }
@@ -384,6 +410,19 @@ impl Pull<'_> {
     /// Sends what another peer was lately sent from where a step begins, if that lies inside `range`.
     /// Returns its positions, and the index that it brings them to.
     fn follow(&mut self, step: &Step<'_>, range: Span, held: LogIndex) -> Option<(Span, LogIndex)> {
+        let (verdict, end, index) = self.followable(step, range, held)?;
+        self.send(&verdict, step.filtering).then_some(())?;
+        self.tally.note_followed(index);
+        Some((Span::new(range.start, end), index))
+    }
+
+    /// Such a step, with its end and its index.
+    pub(super) fn followable(
+        &mut self,
+        step: &Step<'_>,
+        range: Span,
+        held: LogIndex,
+    ) -> Option<(Verdict, Position, LogIndex)> {
         let (verdict, made, end) = self.steps.cache.last_from(&step.name)?;
         let span = Span::new(range.start, end);
         // Nothing is sent under a configuration that has ended.
@@ -393,11 +432,7 @@ impl Pull<'_> {
             && !step.source.has_moves(span, made.index);
         // A filter passes over most pages, which get the present view. Each page between them would be a range.
         let is_scattered = step.filtering.is_some() && step.name.scope == Scope::Whole;
-        let verdict = (is_allowed && !is_scattered).then(|| verdict.clone())?;
-        self.send(&verdict, step.filtering).then_some(())?;
-        let oldest = self.tally.oldest_followed.get_or_insert(made.index);
-        *oldest = made.index.min(*oldest);
-        Some((span, made.index))
+        (is_allowed && !is_scattered).then(|| (verdict.clone(), end, made.index))
     }
 
     /// Withdraws the routes that the peer holds by a position which they have left. Only then may it be
@@ -463,7 +498,7 @@ impl Pull<'_> {
 
     /// Returns false if the verdict has no bytes for this peer's filter.
     #[inline]
-    fn send(&mut self, verdict: &Verdict, filtering: Option<&Filtering>) -> bool {
+    pub(super) fn send(&mut self, verdict: &Verdict, filtering: Option<&Filtering>) -> bool {
         let (peer, meter) = (self.peer.address, &self.steps.meter);
         let (bytes, needless) = match (verdict, filtering) {
             (Verdict::Send(parcel), _) => {

@@ -35,6 +35,8 @@ const PLACE: Position = u32::MAX as Position;
 pub(super) enum Scope {
     /// Those that have changed.
     Changed,
+    /// Those that have changed up to an index, which they are brought to instead of the present.
+    Until(LogIndex),
     /// All, as the peer has none, or asks for them again, or has other rules.
     Whole,
     /// Those of one page that have changed since any view, once for each old value.
@@ -125,6 +127,15 @@ pub(super) trait Source {
     /// The page at a position and its last change, if many of the changes that it remembers have followed an index.
     fn busy_page(&self, position: Position, after: LogIndex) -> Option<(Span, LogIndex)>;
 
+    /// How many changes of a page it remembers after an index.
+    fn changes_in(&self, page: Span, after: LogIndex) -> usize;
+
+    /// How many ranges are pinned.
+    fn pin_count(&self) -> usize;
+
+    /// The indexes at which some of a span is pinned, in order.
+    fn pinned_in(&self, span: Span) -> Vec<LogIndex>;
+
     /// How often it has been given old values that it did not know.
     fn merges(&self) -> u64;
 
@@ -213,6 +224,18 @@ impl<F: TableFormat> Source for Table<F> {
         let page = self.pages(Span::new(position, position + 1)).next()?;
         let least = BUSY_PAGE_CHANGES.max(page.changes_since(LogIndex(0)) / 16);
         (page.changes_since(after) >= least).then(|| (page.span(), page.changed()))
+    }
+
+    fn changes_in(&self, page: Span, after: LogIndex) -> usize {
+        self.pages(page).map(|it| it.changes_since(after)).sum()
+    }
+
+    fn pin_count(&self) -> usize {
+        self.pin_count()
+    }
+
+    fn pinned_in(&self, span: Span) -> Vec<LogIndex> {
+        self.pinned_in(span)
     }
 
     fn routes(&self) -> usize {
@@ -378,6 +401,10 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
                 Scope::Changed => {
                     scanned += page.changes_since(job.from);
                     page.diff_in(span, job.from, (false, |_| true), &mut seen, add);
+                }
+                Scope::Until(until) => {
+                    scanned += page.changes_since(job.from);
+                    page.diff_until(span, (job.from, until), add);
                 }
                 Scope::Moved(after, until) => {
                     // Moves are never encoded by target, which alone reads the home.

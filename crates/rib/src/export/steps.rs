@@ -15,6 +15,7 @@ use super::{
     filters::Filtering,
     groups::{Groups, Health},
     isolate::Failure,
+    merging::Merging,
     parcel::Parcel,
     reveal::Comparisons,
     rows::Cost,
@@ -61,6 +62,7 @@ pub(super) struct Steps {
     pub(super) chains: Chains,
     pub(super) convoys: Convoys,
     pub(super) demand: Demand,
+    pub(super) merging: Merging,
     pub(super) suspects: Suspects,
     /// Counts all chunks, be they in the cache or kept by sessions.
     pub(super) meter: ChunkMeter,
@@ -69,6 +71,9 @@ pub(super) struct Steps {
     pub(super) spent_bytes: [usize; 2],
     pub(super) weight: usize,
     pub(super) chunks_encoded: u64,
+    /// Tells the search which pulls may send a state that they replace.
+    #[cfg(test)]
+    pub(super) views_passed: Vec<LogIndex>,
     pub(super) unsendable_routes: u64,
 }
 
@@ -81,12 +86,15 @@ impl Default for Steps {
             chains: Chains::default(),
             convoys: Convoys::default(),
             demand: Demand::default(),
+            merging: Merging::default(),
             suspects: Suspects::default(),
             meter: ChunkMeter::default(),
             budget_bytes: EXPORT_BYTES,
             spent_bytes: [0; 2],
             weight: 1,
             chunks_encoded: 0,
+            #[cfg(test)]
+            views_passed: Vec::new(),
             unsendable_routes: 0,
         }
     }
@@ -157,7 +165,8 @@ impl Steps {
     fn sharers(&mut self, step: &Step<'_>) -> Vec<Arc<UpdateGroup>> {
         let Name { before, after, .. } = step.name;
         let keeps_rules = step.name.from == LogIndex(0) || before == Some(after);
-        let is_plain = step.name.holes == 0 && !matches!(step.name.scope, Scope::Moved(..));
+        let is_plain =
+            step.name.holes == 0 && !matches!(step.name.scope, Scope::Moved(..) | Scope::Until(_));
         let mut groups = match keeps_rules && is_plain && step.name.takers == Takers::Unfiltered {
             true if step.is_near
                 && self.groups.sieve.has_many_like(step.after)

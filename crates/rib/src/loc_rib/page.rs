@@ -267,6 +267,36 @@ impl<F: TableFormat> Page<F> {
         });
     }
 
+    /// The same for the changes between two known indexes. A route that is shed at either is shown as shed at the first.
+    pub(crate) fn diff_until(
+        &self,
+        span: Span,
+        (from, until): (LogIndex, LogIndex),
+        mut each: impl FnMut((Home, &F::Key), &Value<F::Payload>, &Value<F::Payload>),
+    ) {
+        let (all, later) = (self.since(from), self.since(until));
+        let (between, mut olds) = (&all[..all.len() - later.len()], vec![0; self.rows.len()]);
+        for (number, entry) in between.iter().enumerate().rev() {
+            olds[entry.row as usize] = number as u32 + 1;
+        }
+        let present = (between.iter()).map(|it| (it.row, &self.rows[it.row as usize].value));
+        for (number, new) in later.iter().map(|it| (it.row, &it.old)).chain(present) {
+            let Some(at) = std::mem::take(&mut olds[number as usize]).checked_sub(1) else {
+                continue;
+            };
+            let (row, old) = (&self.rows[number as usize], &between[at as usize].old);
+            if (old != new || new.is_shed())
+                && span.has::<F>(row.home, &row.key)
+                && self.retired_at(number) == LogIndex(0)
+            {
+                match new.is_shed() {
+                    true => each((row.home, &row.key), new, &row.value),
+                    false => each((row.home, &row.key), old, new),
+                }
+            }
+        }
+    }
+
     /// All that [`Page::diff`] shows of changes from any index: each old value with the present one, and the indexes at which it held.
     pub(crate) fn diff_from_all(
         &self,

@@ -212,9 +212,14 @@ impl Known {
             Err(_) if index > shed_up_to => Need::Slow,
             Err(_) => Need::Shed,
         };
-        let mut pins = Vec::from_iter(self.pinned.indexes(span).map(|it| (it, need(it))));
-        pins.dedup();
-        pins
+        Vec::from_iter(self.pinned_in(span).into_iter().map(|it| (it, need(it))))
+    }
+
+    /// Only their indexes.
+    pub(super) fn pinned_in(&self, span: Span) -> Vec<LogIndex> {
+        let mut indexes = Vec::from_iter(self.pinned.indexes(span));
+        indexes.dedup();
+        indexes
     }
 
     /// How many ranges it has before `whole_from`.

@@ -122,6 +122,36 @@ fn peers_that_are_slower_than_the_churn_follow_each_other_until_the_floor_has_pa
     assert_eq!(bench.exporter.oldest_given(), bench.table.changed());
 }
 
+/// Bug 670. Each was encoded alone, and hundreds took minutes to catch up.
+#[test]
+fn a_crowd_that_has_fallen_behind_at_different_indexes_shares_most_of_its_backlog() {
+    let mut bench = Bench::loaded(0);
+    let one_page = |numbers: std::ops::Range<u32>, med| {
+        numbers.map(move |n| (prefix(n), path(SOURCE, 0, med + n)))
+    };
+    bench.decide(one_page(0..30, 0));
+    let mut peers = Vec::new();
+    for number in 0..180 {
+        peers.push(bench.joined(Peer::new(number as u8)));
+        bench.decide(one_page(number / 30..number / 30 + 1, 100 + number));
+        bench.confirm();
+    }
+    for med in 10..30 {
+        bench.decide(one_page(6..30, 100 * med));
+        bench.confirm();
+        peers.push(bench.joined(Peer::new(170 + med as u8)));
+    }
+    bench.tidy(&Vec::from_iter(&peers));
+    assert!(bench.settle(&mut Vec::from_iter(&mut peers)));
+    assert!(peers.iter().all(|it| it.routes == peers[199].routes));
+    let sent_bytes: usize = peers.iter().map(Peer::bytes).sum();
+    let encoded_bytes = encoded_bytes(&peers);
+    assert!(
+        5 * encoded_bytes < sent_bytes,
+        "{encoded_bytes} of {sent_bytes}"
+    );
+}
+
 #[test]
 fn sources_share_a_chunk_with_the_others_and_are_not_sent_their_own_routes() {
     let mut bench = Bench::loaded(12);

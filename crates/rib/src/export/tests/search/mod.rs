@@ -218,6 +218,7 @@ impl<'a> World<'a> {
                 !matches!(pulled, Pulled::Unknown | Pulled::Unencodable),
                 "{pulled:?}"
             );
+            let passed = std::mem::take(&mut node.exporter.steps.views_passed);
             let now = Moment {
                 log: &self.log,
                 kind: self.kind,
@@ -226,6 +227,7 @@ impl<'a> World<'a> {
                 has_ids: !session.dialect.add_path_out.is_empty(),
                 oldest: node.exporter.oldest_given().0,
                 index: node.index(),
+                passed: &passed,
                 is_lax: node.exporter.needless_routes() > needless,
             };
             assert!(
@@ -244,6 +246,7 @@ impl<'a> World<'a> {
             for event in wire::read(&out, &session.dialect).into_iter().flatten() {
                 session.client.read(event, &now, self.counts);
             }
+            session.client.end_pull(&now);
             session.journal(Floor::default());
             pulled
         };
@@ -569,6 +572,7 @@ impl<'a> World<'a> {
                 has_ids: !dialect.add_path_out.is_empty(),
                 oldest: self.log.head(),
                 index: self.log.head(),
+                passed: &[],
                 is_lax: false,
             };
             for name in dialect
@@ -631,6 +635,7 @@ fn every_message_is_right_and_needed() {
             "takeovers in mid-table",
             "markers among changing rules",
             "pulls that follow another",
+            "states that are passed and replaced",
             "new filters in mid-table",
         ],
     );

@@ -10,7 +10,7 @@ use super::{
     log::{Chosen, Index, Log, TARGETS, target},
     policies::address,
 };
-use crate::test_names as names;
+use crate::{LogIndex, test_names as names};
 
 /// By path id.
 pub(super) type Paths = BTreeMap<u32, Held>;
@@ -28,6 +28,8 @@ pub(super) struct Moment<'a> {
     /// Its messages may be of any state from here to `index`.
     pub(super) oldest: Index,
     pub(super) index: Index,
+    /// They may also be of these, if the same pull replaces them.
+    pub(super) passed: &'a [LogIndex],
     /// Export has counted needless routes in it, so some repeats are allowed.
     pub(super) is_lax: bool,
 }
@@ -74,7 +76,10 @@ impl Moment<'_> {
 
     /// The first state from `least` on that may have been exported, and whose paths fit a message.
     fn explain(&self, name: Prefix, least: Index, fits: impl Fn(&Paths) -> bool) -> Option<Index> {
-        let each = (self.oldest..=self.index).map(|it| self.due_at(name, it));
+        let indexes = (self.passed.iter().map(|it| it.0)).chain(self.oldest..=self.index);
+        let each = BTreeSet::from_iter(indexes)
+            .into_iter()
+            .map(|it| self.due_at(name, it));
         let states = Vec::from_iter(each.filter(|it| fits(&it.0)).map(|it| it.1));
         (states.iter().copied().find(|&it| it >= least)).or(states.last().copied())
     }
@@ -88,6 +93,8 @@ impl Moment<'_> {
 pub(super) struct Client {
     pub(super) holds: BTreeMap<Prefix, Paths>,
     stale: BTreeSet<(Prefix, u32)>,
+    /// The routes of a pull that passes views, until its end.
+    in_passing: BTreeSet<Prefix>,
     /// The index of the last state that it was sent of each route.
     newest: BTreeMap<Prefix, Index>,
     /// Since when it has waited for a marker, and whether that is End-of-RIB.
@@ -123,8 +130,25 @@ impl Client {
         }
     }
 
+    pub(super) fn end_pull(&mut self, now: &Moment<'_>) {
+        for name in std::mem::take(&mut self.in_passing) {
+            let is_held = |index| now.due_at(name, index).0 == self.holds[&name];
+            assert!(
+                (now.oldest..=now.index).any(is_held),
+                "a passed state that stays"
+            );
+        }
+    }
+
+    fn note_passing(&mut self, name: Prefix, now: &Moment<'_>, counts: &mut Counts) {
+        if !now.passed.is_empty() && !self.in_passing.insert(name) && !now.has_ids {
+            counts.add("states that are passed and replaced");
+        }
+    }
+
     fn announcement(&mut self, nlri: Nlri, held: Held, now: &Moment<'_>, counts: &mut Counts) {
         let Nlri { prefix, path_id } = nlri;
+        self.note_passing(prefix, now, counts);
         let newest = self.newest.entry(prefix).or_default();
         let state = now.explain(prefix, *newest, |due| due.get(&path_id) == Some(&held));
         let state = state.expect("an announcement that is not the newest state");
@@ -170,6 +194,9 @@ impl Client {
                 "a gap, or a withdrawal without proof"
             );
             counts.add("late withdrawals of a route that moved");
+        } else if now.kind == Kind::Steady {
+            // Otherwise it may also be that message, and stay.
+            self.note_passing(prefix, now, counts);
         }
     }
 
