@@ -12,6 +12,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | Can a peer be made to resend before its timer fires? | [waking-peers](waking-peers.md) |
 | | Why do a node's sessions share one window? | [one-window](one-window.md) |
 | | How is a long or lossy path filled? | [far-peers](far-peers.md) |
+| | What does a burst wait for, and how far is it from its roofline? | [burst-latency](burst-latency.md) |
 | | What does TCP-MD5 cost, and why? | [signing](signing.md) |
 | | How do standbys stay exact copies? | [session-journal](session-journal.md) |
 | | How much may be on a link between nodes, and who goes first? | [link-credit](link-credit.md) |
@@ -35,7 +36,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How does a new import policy reach four million paths? | [reimport](reimport.md) |
 | | How do import and export policy change together? | [policy-versions](policy-versions.md) |
 | | How does a client that is slower than the churn get its End-of-RIB? | [end-of-rib](end-of-rib.md) |
-| | How is a client served without a copy of what it holds? | [exact-export](exact-export.md), [export](export.md), [update-groups](update-groups.md) |
+| | How is a client served without a copy of what it holds? | [exact-export](exact-export.md), [merging-views](merging-views.md), [export](export.md), [update-groups](update-groups.md) |
 | | How does the Loc-RIB know what a route was, and what does that cost? | [loc-rib-views](loc-rib-views.md) |
 | | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
 | | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |

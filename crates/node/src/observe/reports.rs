@@ -99,7 +99,7 @@ impl Stats {
             sum.has_unpinned_gateways |= has_unpinned_gateways;
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));
             add_up!(sum.counters, counters, Counters {
-                journal_records,
+                journal_records, input_holds,
                 sessions_established, sessions_ended, sessions_taken_over, received_bytes, sent_bytes,
                 unsendable_routes, needless_routes, contained_bugs, refused_packets, bad_signatures, low_ttls, bfd_downs;
                 commit_time, propagation_time
@@ -174,6 +174,8 @@ pub struct Counters {
     pub sessions_taken_over: u64,
     /// Records of its sessions that have committed on their standbys.
     pub journal_records: u64,
+    /// How often its shards have had peers' ACKs paused, so that a withdraw barrier would be quiet.
+    pub input_holds: u64,
     /// BGP bytes from peers.
     pub received_bytes: u64,
     /// BGP bytes for peers.

@@ -163,6 +163,7 @@ fn work(text: &mut Text, stats: &Stats) {
         ("update_groups", stats.update_groups, "Update groups: sets of its peers that are sent the same UPDATEs"),
         ("streaming_sessions", stats.streaming_sessions, "Its sessions that keep up, and so share one stream of output with their update group"),
         ("journal_records_total", count.journal_records, "Records of its sessions that have committed on their standbys"),
+        ("input_holds_total", count.input_holds, "Times that it had peers' ACKs paused, as a route kept changing during withdraw barriers"),
         ("sessions_established_total", count.sessions_established, "Sessions established here"),
         ("sessions_ended_total", count.sessions_ended, "Established sessions that ended here"),
         ("sessions_taken_over_total", count.sessions_taken_over, "Sessions that it took over from another node (NSR)"),

@@ -104,6 +104,23 @@ fn peers_that_never_have_a_path_hold_no_withdrawal_up() {
     assert_eq!(decided, [None]);
 }
 
+#[test]
+fn patience_puts_a_hold_and_the_naming_of_its_peer_off_by_so_many_barriers() {
+    let (mut owner, from, to) = with_one_path();
+    owner.shards.set_patience(30);
+    owner.send(&from, to, None);
+    for misses in 1..40 {
+        let decided = barrier_with(&mut owner, to, |owner| {
+            owner.send(&from, to, Some(&through(&[2])));
+            owner.send(&from, to, None);
+        });
+        assert_eq!(decided, []);
+        assert_eq!(owner.shards.wants_hold(), misses >= 32);
+        assert_eq!(owner.shards.flappers().count(), usize::from(misses >= 32));
+    }
+    assert_eq!(barrier_with(&mut owner, to, |_| {}), [None]);
+}
+
 /// Each is acknowledged before the last goes, and the shard learns of it only a barrier later.
 #[test]
 fn paths_that_come_and_go_in_every_barrier_leave_no_gap_and_soon_have_input_held() {

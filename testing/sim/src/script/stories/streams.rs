@@ -27,7 +27,7 @@ fn clients(count: u8) -> impl Fn(&mut Plan) {
     }
 }
 
-fn stats(world: &World) -> Stats {
+pub(super) fn stats(world: &World) -> Stats {
     Stats::sum(world.machines.iter().flat_map(|machine| {
         let workers = machine.process.iter().flat_map(|it| &it.workers);
         workers.map(|it| it.stats(machine.instant(world.now)))

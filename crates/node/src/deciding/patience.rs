@@ -1,0 +1,67 @@
+//! How many more barriers a route may miss before input is held for it.
+//!
+//! A hold hastens the proof of one route, and delays every change of the peers that it names. In a burst
+//! some route is always missing a few barriers by chance, and would soon meet a quiet one by chance too.
+//! So the more other routes are changing, the longer each must try by itself (journal/burst-latency.md).
+
+/// So many recent changes of routes that do not flap, in the whole cluster, earn one barrier: 150 a second.
+const CHANGES_PER_BARRIER: u64 = 50;
+/// A route that disturbs three barriers of four misses so many in a row once in 5,000 tries.
+const MOST_BARRIERS: u64 = 30;
+/// Slow barriers are waited for only so many times as long as is recent, which makes about a second.
+const MOST_SPANS: u64 = 3;
+
+/// Both counts fade, so that they are of the last third of a second.
+#[derive(Default)]
+pub(super) struct Patience {
+    changes: u64,
+    barriers: u64,
+}
+
+impl Patience {
+    /// Each of so many nodes is taken to have had as many as this one.
+    pub(super) fn count_changes(&mut self, routes: u64, nodes: usize) {
+        let enough = 2 * CHANGES_PER_BARRIER * MOST_BARRIERS;
+        self.changes = (self.changes + routes * nodes as u64).min(enough);
+    }
+
+    pub(super) fn count_barrier(&mut self) {
+        self.barriers += 1;
+    }
+
+    /// Call it ten times a second.
+    pub(super) fn fade(&mut self) {
+        self.changes = self.changes * 3 / 4;
+        self.barriers = self.barriers * 3 / 4;
+    }
+
+    pub(super) fn barriers(&self) -> u8 {
+        let most = MOST_BARRIERS.min(MOST_SPANS * self.barriers);
+        (self.changes / CHANGES_PER_BARRIER).min(most) as u8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After two seconds with so many changes on each of 16 nodes, and barriers, in every tenth.
+    fn after(patience: &mut Patience, changes: u64, barriers: usize) -> u8 {
+        for _ in 0..20 {
+            patience.fade();
+            patience.count_changes(changes, 16);
+            (0..barriers).for_each(|_| patience.count_barrier());
+        }
+        patience.barriers()
+    }
+
+    #[test]
+    fn it_grows_with_the_churn_lasts_about_a_second_at_most_and_ends_with_it() {
+        let mut patience = Patience::default();
+        assert_eq!(after(&mut patience, 1, 25), 1);
+        assert_eq!(after(&mut patience, 40, 25), 30);
+        assert_eq!(after(&mut patience, 40, 4), 30);
+        assert!(after(&mut patience, 50_000, 1) <= 12);
+        assert_eq!(after(&mut patience, 0, 25), 0);
+    }
+}
