@@ -523,5 +523,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 675 | [one large round made a busy cluster wait 160 ms for a dead node](bugs/bug-675-spike-disables-suspension.md) | mended |
 | 676 | [a node that died while it joined was shown as `joining` until it restarted](bugs/bug-676-dead-node-shown-as-joining.md) | mended |
 | 677 | [after a takeover, the busiest peer waited for its retransmission timer](bugs/bug-677-busiest-source-waits-for-its-timer.md) | mended |
+| 700 | [an overtaken `upgrade run` said that the old cluster still spoke](upgrade.md#found-by-an-independent-tester) | mended |
+| 701 | [SIGTERM never ended the last nodes of a released cluster](upgrade.md#found-by-an-independent-tester) | mended |
+| 702 | [a released cluster confirmed changes that reached no peer](upgrade.md#found-by-an-independent-tester) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.
