@@ -41,12 +41,31 @@ impl Line {
 
     /// Takes a session out for a visit. Returns its place, if it was waiting to send much.
     pub(super) fn take(&mut self, slot: SlotId, session: &mut Session) -> Option<u64> {
-        let Standing::InLine { is_bulk, key } = session.transport.standing else {
-            return None;
+        let place = match session.transport.standing {
+            Standing::Free | Standing::Called { .. } => return None,
+            Standing::Visited { place } => place,
+            Standing::InLine {
+                is_bulk,
+                key,
+                place,
+            } => {
+                self.waiting[usize::from(is_bulk)].remove(&(key, slot, session.replica.id));
+                place
+            }
         };
-        self.waiting[usize::from(is_bulk)].remove(&(key, slot, session.replica.id));
         session.transport.standing = Standing::Free;
-        is_bulk.then_some(key)
+        place
+    }
+
+    /// Leaves a session to a later step, as this one has sent enough.
+    pub(super) fn postpone(&mut self, slot: SlotId, session: &mut Session, place: Option<u64>) {
+        let key = session.transport.tcp.recent_bytes();
+        session.transport.standing = Standing::InLine {
+            is_bulk: false,
+            key,
+            place,
+        };
+        self.waiting[0].insert((key, slot, session.replica.id));
     }
 
     /// Adds a session that could send more, unless it has been called. `place` is what [`Self::take`] returned.
@@ -63,7 +82,11 @@ impl Line {
             true => place.unwrap_or_else(|| queue.last().map_or(0, |it| it.0 + 1)),
             false => transport.tcp.recent_bytes(),
         };
-        transport.standing = Standing::InLine { is_bulk, key };
+        transport.standing = Standing::InLine {
+            is_bulk,
+            key,
+            place: is_bulk.then_some(key),
+        };
         queue.insert((key, slot, session.replica.id));
     }
 }
@@ -82,10 +105,9 @@ impl Slots {
                 if let Some(Session { transport, .. }) = owner.and_then(|it| it.sessions.by_id(id))
                 {
                     let until = transport.tcp.acked() + BYTES_PER_CALL.min(transport.tcp.unsent());
-                    transport.standing = if is_bulk {
-                        Standing::Called { until }
-                    } else {
-                        Standing::Free
+                    transport.standing = match transport.standing {
+                        Standing::InLine { place, .. } if !is_bulk => Standing::Visited { place },
+                        _ => Standing::Called { until },
                     };
                 }
             }

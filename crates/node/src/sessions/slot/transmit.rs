@@ -22,6 +22,9 @@ use crate::sessions::session::Session;
 /// What the sessions with much to send may send in one step, together: about a millisecond's worth.
 const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
+/// So many sessions send data in one step. A takeover needs several steps of several nodes, within the hold time.
+const SENDERS_PER_STEP: usize = 512;
+
 /// What one session sends in a turn, while many others are waiting or none.
 const BYTES_PER_TURN: std::ops::RangeInclusive<u64> = 128 << 10..=1 << 20;
 
@@ -97,7 +100,10 @@ impl Slots {
         let turn =
             (BYTES_PER_TURN.end() / senders.len().max(1) as u64).max(*BYTES_PER_TURN.start());
         let mut bulk_left = BULK_BYTES_PER_STEP;
-        for (_, Session { transport, .. }, place) in &mut senders {
+        let (mut served, mut senders_left) = (0, SENDERS_PER_STEP);
+        while senders_left > 0
+            && let Some((_, Session { transport, .. }, place)) = senders.get_mut(served)
+        {
             let is_bulk = transport.tcp.unsent() > IDLE_BYTES;
             let most_bytes = if is_bulk && (bulk_left == 0 || place.is_some()) {
                 0
@@ -108,6 +114,10 @@ impl Slots {
             if is_bulk {
                 bulk_left = bulk_left.saturating_sub(sent);
             }
+            (served, senders_left) = (served + 1, senders_left - usize::from(sent > 0));
+        }
+        for (slot, session, place) in senders.split_off(served) {
+            self.line.postpone(slot, session, place);
         }
         let waiting = senders
             .iter()
