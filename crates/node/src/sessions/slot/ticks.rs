@@ -132,6 +132,10 @@ impl Slots {
         is_census
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.crowded_ticks.is_some()
+    }
+
     pub(super) fn is_census_due(&self) -> bool {
         self.crowded_ticks.is_none_or(|it| it == 0)
     }
