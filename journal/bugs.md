@@ -478,6 +478,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 474 | [extended messages were offered, and then refused](bugs/bug-474-offered-but-refused.md) | mended |
 | 475 | [IP fragments were dropped](bugs/bug-475-fragments.md) | mended |
 | 476 | [frames that a NIC had merged were lost](bugs/bug-476-merged-frames.md) | mended |
+| 477 | [a death among 19,000 clients on one thread ends sessions](many-sessions.md) | open |
+| 690 | [among over 5,000 peers, a few flows that one port drops are taken for dead peers](many-sessions.md) | open |
 | 478 | [copies of the best path crowded out the backup](bugs/bug-478-copies-crowd-out-backup.md) | mended |
 | 479 | [a peer with a Restart Time of 0 was refused as a collision](bugs/bug-479-restart-time-zero.md) | mended |
 | 480 | [under a hold time of 9 s, KEEPALIVEs come more often than once a second](bugs/bug-480-keepalives-too-often.md) | a [deviation](../docs/standards.md#deviations) |

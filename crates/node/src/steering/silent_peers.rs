@@ -56,3 +56,11 @@ fn steady_deaths_in_a_crowd_cause_no_failover_and_a_fault_that_silences_many_doe
     (0..2).for_each(|number| silent.hear(peer(number)));
     assert!(!silent.add(peer(0), (20_000, 5), now));
 }
+
+/// A known issue: see journal/many-sessions.md.
+#[test]
+#[should_panic = "bug 690"]
+fn one_flow_that_a_nodes_port_drops_gets_a_failover_in_a_crowd_too() {
+    let is_due = SilentPeers::default().add([10, 0, 0, 1].into(), (20_000, 5), Instant::now());
+    assert!(is_due, "bug 690");
+}
