@@ -31,10 +31,13 @@ So they are good to about a half. Each row includes those above it.
 - **A joiner was sent 256 orders for each session,** nearly all empty. While it joined, the views of all sessions were listed at every tick, which took a quarter of the thread.
 
 We chose against a slow sweep over sleeping sessions as a safety net, as it would hide a missing wake-up from the tests. The simulator's groups are never crowded.
-So 200 seeds were also run once with both thresholds at zero, and passed.
+So 200 seeds were also run once with both thresholds at zero, and passed. Such a build, with one sender in each step, lost a session in one run of `takeover` at a load average of 260. The cause is not known.
 
 ## What is left
 
+- **Bug 477 is open.** With all of the above, `many-listeners --threads 1` still lost 28 to 411 sessions in each of three runs on 32 cores. Ticks were then 15% of the thread.
+  The rest went on sending to 6,300 sessions in one turn, and a commit needs several turns. So in a group of over 2,048, only 512 send in a step, and a long tick is followed by as much time without one.
+  With 10,000 clients on the busy machine, 5 sessions were lost before, 1 with the first change, and none in two runs with both. There 19,000 still failed, already in the join. They have not been run on quiet cores since.
 - At a hold time of 3 s an idle node with 4,000 sessions takes 0.8 to 1 core, with the peers' kernels. That is far from the 5% which holds for a few hundred.
 - A round of KEEPALIVEs reads every session, a listing names all of a slot's connections, and memory is reviewed peer by peer every 0.8 s.
 - The Bloom filter for connections has under two bits for each of 20,000, so it keeps little of a flood out of their queue.

@@ -20,6 +20,8 @@ use crate::sessions::session::{Event, Replica};
 
 /// With more sessions a group is crowded. A tick that visits so many takes a few milliseconds.
 const CROWD: usize = 512;
+/// With more, one step that sends to all of them outlasts a tick.
+const OVERLOAD: usize = 2048;
 const TICKS_PER_CENSUS: u32 = 5;
 
 /// The peers to which we open a connection ourselves.
@@ -132,8 +134,8 @@ impl Slots {
         is_census
     }
 
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.crowded_ticks.is_some()
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.crowded_ticks.is_some() && self.session_count() > OVERLOAD
     }
 
     pub(super) fn is_census_due(&self) -> bool {

@@ -22,7 +22,7 @@ use crate::sessions::session::Session;
 /// What the sessions with much to send may send in one step, together: about a millisecond's worth.
 const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
-/// So many sessions send data in one step. A takeover needs several steps of several nodes, within the hold time.
+/// So many sessions of an overloaded group send data in one step. A takeover needs several steps of several nodes, within the hold time.
 const SENDERS_PER_STEP: usize = 512;
 
 /// What one session sends in a turn, while many others are waiting or none.
@@ -66,6 +66,7 @@ impl Slots {
 
     /// Builds the packets that are due. Returns when more will be.
     pub(super) fn transmit(&mut self, now: Instant) -> Option<Instant> {
+        let is_overloaded = self.is_overloaded();
         let sessions = self
             .owned
             .ready_mut()
@@ -114,7 +115,10 @@ impl Slots {
             if is_bulk {
                 bulk_left = bulk_left.saturating_sub(sent);
             }
-            (served, senders_left) = (served + 1, senders_left - usize::from(sent > 0));
+            (served, senders_left) = (
+                served + 1,
+                senders_left - usize::from(sent > 0 && is_overloaded),
+            );
         }
         for (slot, session, place) in senders.split_off(served) {
             self.line.postpone(slot, session, place);
