@@ -21,7 +21,7 @@ So they are good to about a half. Each row includes those above it.
 | tables go a few at a time | 8 | 12.0 | 3.5 | passed |
 
 - **Sleeping alone gained little,** which was our wrong guess. At this hold time a round of KEEPALIVEs wakes everybody three times a second, and under churn nobody is idle.
-  It pays at ordinary hold times. With everybody awake a tick still took 15 ms for 1,740 sessions, and 70 ms once they lagged, which made them lag more.
+  It pays at ordinary hold times: at 90 s, with 20,000 hosts and 1,000 routes, an idle node of five took 34% of a core before all these changes, and 10% after. With everybody awake a tick still took 15 ms for 1,740 sessions, and 70 ms once they lagged, which made them lag more.
 - **Long steps shrank the send budget.** Each step visited every session that waited for it. The budget takes 8 ms of delay for a queue on the link.
 - **Even turns were slow turns.** A table left at some 80 MB/s a node. We think that each session waited longer than its RTO between turns, and began each in slow start.
   The price of the line's order is that some tables begin seconds after others. It forms only when over 128 sessions of a group wait.
@@ -31,7 +31,7 @@ So they are good to about a half. Each row includes those above it.
 - **A joiner was sent 256 orders for each session,** nearly all empty. While it joined, the views of all sessions were listed at every tick, which took a quarter of the thread.
 
 We chose against a slow sweep over sleeping sessions as a safety net, as it would hide a missing wake-up from the tests. The simulator's groups are never crowded.
-So 200 seeds were also run once with both thresholds at zero, and passed. Such a build, with one sender in each step, lost a session in one run of `takeover` at a load average of 260. The cause is not known.
+So 200 seeds were also run once with both thresholds at zero, and passed. Such a build, with one sender in each step, lost a session in one run of `takeover` at a load average of 260. The cause is not known, and four more runs passed.
 
 ## What is left
 
