@@ -87,6 +87,7 @@ SETS = {
         whole("kestrel-midtable", 55),
         whole("kestrel-slow", 210),
         whole("kestrel-rolling", 160),
+        whole("kestrel-upgrade", 140),
         whole("eighty-feeds", 170),
     ],
     "idle": [whole("kestrel-overload", 110)],

@@ -106,6 +106,9 @@ TARGETS = {
         ("others' p99, with slow clients", "×", ratio(p99("burst-slow"), p99("burst")), 1.25, 1.0),
         ("memory, with slow clients", "×", slow_memory, 1.2, 1.0),
     ],
+    "kestrel-upgrade": [
+        (f"{name}: longest pause", " ms", of(name, "longest_pause_s", 1000), 1000, 250) for name in ("upgrade", "back")
+    ],
     "kestrel-rolling": [("longest pause", " ms", of("rolling", "longest_pause_s", 1000), 250, 50)],
     "eighty-feeds": [("takeover", " s", takeover, None, 1)],
     "beyond": [

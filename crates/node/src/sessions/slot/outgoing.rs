@@ -164,6 +164,10 @@ impl Slots {
             return Ok(None);
         }
         self.gate = Gate::Sealed;
+        // A session that sleeps has yet to count that time on its timers (I16).
+        let last_tick = self.last_tick;
+        self.sessions_mut()
+            .for_each(|it| _ = it.current_replica(last_tick));
         if let Some(session) = self.sessions().find(|it| !it.is_tapped()) {
             return Err(failed(format!(
                 "the routes of {} have changed in the pause",

@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 12,
-    oldest: 12,
+    version: 13,
+    oldest: 13,
 };
 
 impl Protocol {

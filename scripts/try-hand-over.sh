@@ -1,0 +1,34 @@
+#!/bin/bash
+# Builds the first program that can hand its sessions over, and moves live sessions from it to the
+# present one and back, under churn and faults. The lab judges every promise.
+# With the argument `build`, it only builds. That is needed once, and is kept in target/pinned.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+pin=9fa34cec845ef1bf3a06936992d7a7ebfd5f128b
+old=$PWD/target/pinned/stratus-$pin
+
+if [ ! -x "$old" ]; then
+    if ! git cat-file -e "$pin^{commit}"; then
+        echo "This needs commit $pin, so run it in a clone with the whole history." >&2
+        exit 2
+    fi
+    tree=$(mktemp -d)
+    trap 'rm -rf "$tree"' EXIT
+    git archive "$pin" | tar -x -C "$tree"
+    CARGO_TARGET_DIR=$tree/target CARGO_INCREMENTAL=0 CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
+        cargo build --quiet --release --locked -p stratus --manifest-path "$tree/Cargo.toml"
+    install -D "$tree/target/release/stratus" "$old"
+fi
+# It was built from an archive, without .git.
+"$old" --version | grep -F "(${pin:0:8})"
+[ "${1:-}" != build ] || exit 0
+
+status=0
+said=$(STRATUS_BIN=$old STRATUS_SECOND_BIN=$PWD/target/release/stratus \
+    target/release/stratus-lab run scenarios/upgrade.toml --signed "$@" 2>&1) || status=$?
+echo "$said"
+[ $status = 0 ] || exit $status
+if [ "$(grep -o ', protocol [0-9]*$' <<<"$said" | sort -u | wc -l)" != 2 ]; then
+    echo "The two programs speak the same protocol, so this has shown too little." >&2
+    exit 1
+fi
