@@ -504,6 +504,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 556 | [the hold timer ran while a rounded window kept the peer from sending](rt-constrain.md#the-full-load) | mended |
 | 557 | [the full load of `services` misses some targets](vpn-load.md#the-result) | open |
 | 558 | [`services-small` once ended in a panic. Its stall in `connect` was the lab's](rt-constrain.md#a-stall-and-a-panic) | open |
+| 640 | [`upgrade check` could miss routes that differ](upgrade.md#found-by-going-over-and-back-in-other-tests) | mended |
 | 686 | [a load on starved nodes can end sessions](bugs/bug-686-starved-load-ends-sessions.md) | open |
 | 590 | [after an outage of the links to the peers, End-of-RIB came before the sources](outliving-the-cluster.md#an-outage-of-the-links-to-the-peers) | mended |
 | 591 | [sessions that ended before the lease returned hid an outage](outliving-the-cluster.md#whom-to-wait-for) | mended |

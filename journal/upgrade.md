@@ -66,6 +66,7 @@ A peer often sees 200 ms more than the command. That fits its retransmission tim
 ## Found by going over and back in other tests
 
 - A router sent a stack of labels without the capability. The decoder takes that, and the encoder would not write it, so the upgrade was refused.
+- `check` could report no difference where there were some (bug 640). It counted the second for which one must last from the start of the round that found it. The pause, which compares exactly, was not affected.
 - The old cluster confirmed changes of the configuration after it had fallen silent, and no peer ever saw them. It now refuses them, and its release voids those on their way.
 
 ## Found by an independent tester

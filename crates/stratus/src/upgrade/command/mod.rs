@@ -28,6 +28,8 @@ pub(crate) const MOST_DIFFERENCES: usize = comparison::MOST_DIFFERENCES;
 const LASTING: Duration = Duration::from_secs(1);
 /// Differences are reported once their number has not fallen for so long.
 const STEADY: Duration = Duration::from_secs(3);
+/// A cluster that has just been started has formed by then.
+const FORMING: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Peers pay for each pause, so a failed one is followed by a rest, and there are only so many.
 const REST_AFTER_PAUSE: Duration = Duration::from_secs(1);
@@ -109,7 +111,7 @@ pub(crate) async fn run(order: &Order) -> anyhow::Result<Outcome> {
         complaint: String::new(),
     };
     upgrade
-        .retry(Instant::now() + STEADY, Upgrade::refresh)
+        .retry(Instant::now() + FORMING, Upgrade::refresh)
         .await?;
     upgrade.check_clusters()?;
     let outcome = upgrade.carry_out().await;
@@ -279,6 +281,16 @@ impl Upgrade<'_> {
         Ok(())
     }
 
+    async fn require_facts(&mut self) -> Result<()> {
+        self.refresh().await?;
+        match self.new.status.lacks_facts && !self.old.status.lacks_facts {
+            true => Err(self.new.blame(failed(
+                "it has yet to get its ROAs, or to learn the IGP's costs",
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// Returns once the new cluster keeps up, and what differs is known.
     async fn catch_up(&mut self) -> Result<Outcome> {
         self.require_fit().await?;
@@ -287,10 +299,14 @@ impl Upgrade<'_> {
             let began = Instant::now();
             if !self.round().await? {
                 level_since = None;
+            } else if level_since.is_none() {
+                self.require_facts().await?;
+                // Counted from the round's end, so that all which it has found has lasted as long.
+                level_since = self.round().await?.then(Instant::now);
             } else {
-                let count = self.comparison.differing(LASTING).count();
-                let is_known = level_since.get_or_insert(began).elapsed() >= LASTING
+                let is_known = level_since.is_some_and(|it| it.elapsed() >= LASTING)
                     || self.comparison.differing(Duration::ZERO).next().is_none();
+                let count = self.comparison.differing(LASTING).count();
                 if !is_known || count < fewest.0 {
                     fewest = (if is_known { count } else { usize::MAX }, Instant::now());
                 }
@@ -303,12 +319,7 @@ impl Upgrade<'_> {
                 return Err(failed("the new cluster has not caught up in time"));
             }
         }
-        self.refresh().await?;
-        if self.new.status.lacks_facts && !self.old.status.lacks_facts {
-            return Err(self.new.blame(failed(
-                "it has yet to get its ROAs, or to learn the IGP's costs",
-            )));
-        }
+
         let sides = [&mut self.old, &mut self.new];
         let lasting = self
             .comparison
