@@ -3,7 +3,7 @@
 //! Such a peer may be behind only because routes come and go faster than we can send them. Shedding its
 //! old values would make it pay for that. So the node answers no [marker](crate::pacing) until half of the
 //! room is free again: floods run out of credit, small changes go on, and the peers catch up.
-//! Peers that are behind because their own windows are full are not waited for. They count as stalled from then on.
+//! Peers that are behind because their own windows or links are full are not waited for. They count as stalled from then on.
 
 use std::time::{Duration, Instant};
 

@@ -20,7 +20,7 @@ pub(super) struct ReadingMeter {
     /// What the journal has been told.
     verdict: Reading,
     mark: Option<Mark>,
-    /// Rises while the peer's window is full, and falls four times as fast while it is not.
+    /// Rises while its output is backed up, and falls four times as fast while it is not.
     full_for: Duration,
 }
 
@@ -77,7 +77,7 @@ impl ReadingMeter {
                 _ => Reading::Prompt,
             };
         }
-        self.full_for = match sample.is_window_full && !tick.is_pause() {
+        self.full_for = match sample.is_backed_up && !tick.is_pause() {
             true => (self.full_for + tick.length()).min(2 * SLOW_AFTER),
             false => self.full_for.saturating_sub(4 * tick.length()),
         };

@@ -119,7 +119,7 @@ impl Session {
         let Session { transport, fsm, .. } = &*self;
         let sample = transport.sample(&self.replica, fsm, now);
         let is_routine = sample.is_at_rest()
-            && !sample.is_window_full
+            && !sample.is_backed_up
             && transport.is_at_rest()
             && self.reading.is_at_rest()
             && self.is_untroubled(now);
