@@ -56,7 +56,10 @@ The nodes and peers had eight cores of a busy machine.
 At first the oldest views were shed once floods had waited for 20 s. On four starved cores that closed five bystanders, while crawling clients could hold up an honest feed.
 Time cannot tell whose fault a lag is, but TCP can: a peer whose own window is nearly always full is shed when memory overflows, and only the others are waited for.
 
-**Left.** A joiner fetches up to a table for each client that lags with views of its own, which took up to 58 s. A trace also showed that a lagging session takes one step for each trip through the journal,
+A joiner still took up to a minute to fetch those values. So while slots have joiners, floods wait from a quarter of the room on. And markers are answered once a second, so that a long stop cannot use up the credit of ordinary churn.
+With both, the two attacks peaked at 243 and 285 MiB, and were over after 31 and 50 s (one run each, with priority on a very busy machine).
+
+**Left.** A joiner fetches up to a table for each client that lags with views of its own. A trace also showed that a lagging session takes one step for each trip through the journal,
 even while the encoder is idle: 42% of those offers were under 20 KB.
 
 **Test.** The audit's `all-at-once`, `repeats_under_attack.py`, and `exporting/overflow.rs`.

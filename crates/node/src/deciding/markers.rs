@@ -116,6 +116,7 @@ pub(super) struct Received {
     /// How much of the Loc-RIB each group has sent, and the most that they have been asked about.
     exported: Vec<LogIndex>,
     asked: LogIndex,
+    overflows_since: Option<Instant>,
 }
 
 impl Received {
@@ -127,6 +128,7 @@ impl Received {
             exporting: VecDeque::new(),
             exported: vec![LogIndex(0); groups],
             asked: LogIndex(0),
+            overflows_since: None,
         }
     }
 
@@ -148,6 +150,14 @@ impl Received {
 
     pub(super) fn handle_exported(&mut self, group: usize, index: LogIndex) {
         self.exported[group] = index;
+    }
+
+    /// While old values overflow it answers for one tenth of each second. That gives a flood next to nothing,
+    /// and ordinary churn all that it needs.
+    pub(super) fn may_answer(&mut self, overflows: bool, now: Instant) -> bool {
+        let since = self.overflows_since.unwrap_or(now);
+        self.overflows_since = overflows.then_some(since);
+        !overflows || (now - since).subsec_millis() >= 900
     }
 
     /// Answers those that have come through. The Loc-RIB's last change was at `changed`.

@@ -1,7 +1,7 @@
 //! When the old values of peers that keep reading outgrow their room, floods wait (I9).
 //!
 //! Such a peer may be behind only because routes come and go faster than we can send them. Shedding its
-//! old values would make it pay for that. So the node answers no [marker](crate::pacing) until half of the
+//! old values would make it pay for that. So the node holds [markers](crate::pacing) back until half of the
 //! room is free again: floods run out of credit, small changes go on, and the peers catch up.
 //! Peers that are behind because their own windows or links are full are not waited for. They count as stalled from then on.
 
@@ -11,14 +11,25 @@ const RECENT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Overflow {
+    is_full: bool,
     stops_floods: bool,
     last_at: Option<Instant>,
 }
 
 impl Overflow {
-    pub(super) fn review(&mut self, bytes: usize, room_bytes: usize, now: Instant) {
-        self.stops_floods = bytes > room_bytes || self.stops_floods && bytes > room_bytes / 2;
-        if self.stops_floods {
+    /// A joiner must fetch all those values before it counts as a standby, so floods wait sooner if the cluster `has_joiners`.
+    pub(super) fn review(
+        &mut self,
+        bytes: usize,
+        room_bytes: usize,
+        has_joiners: bool,
+        now: Instant,
+    ) {
+        let exceeds = |room_bytes, did| bytes > room_bytes || did && bytes > room_bytes / 2;
+        self.is_full = exceeds(room_bytes, self.is_full);
+        self.stops_floods =
+            self.is_full || has_joiners && exceeds(room_bytes / 4, self.stops_floods);
+        if self.is_full {
             if !self.is_recent(now) {
                 tracing::warn!(
                     "large changes wait, as the routes that lagging peers still hold fill the \
@@ -43,8 +54,25 @@ fn floods_wait_until_half_of_the_room_is_free_and_that_is_remembered_for_a_minut
     let (mut overflow, start) = (Overflow::default(), Instant::now());
     let states = [(0, 100), (1, 101), (20, 51), (21, 50), (79, 99), (80, 99)].map(|(s, bytes)| {
         let now = start + Duration::from_secs(s);
-        overflow.review(bytes, 100, now);
+        overflow.review(bytes, 100, false, now);
         [overflow.stops_floods(), overflow.is_recent(now)].map(u8::from)
     });
     assert_eq!(states, [[0, 0], [1, 1], [1, 1], [0, 1], [0, 1], [0, 0]]);
+}
+
+#[test]
+fn a_joiner_stops_floods_sooner_and_has_no_reader_shed() {
+    let (mut overflow, now) = (Overflow::default(), Instant::now());
+    for (bytes, has_joiners, stops) in [
+        (25, true, false),
+        (26, true, true),
+        (99, true, true),
+        (99, false, false),
+    ] {
+        overflow.review(bytes, 100, has_joiners, now);
+        assert_eq!(
+            (overflow.stops_floods(), overflow.is_recent(now)),
+            (stops, false)
+        );
+    }
 }

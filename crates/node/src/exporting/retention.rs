@@ -99,7 +99,13 @@ impl Retention {
         let slow_bytes = table.pinned_bytes().min(table.history_bytes());
         let room_bytes = (most_bytes / 4 * 3).saturating_sub(slow_bytes);
         let prompt_bytes = table.history_bytes() - slow_bytes;
-        (self.overflow).review(prompt_bytes, room_bytes.max(most_bytes / 2), now);
+        let has_joiners = view.map.slots.iter().any(|it| !it.joiners.is_empty());
+        (self.overflow).review(
+            prompt_bytes,
+            room_bytes.max(most_bytes / 2),
+            has_joiners,
+            now,
+        );
         if table.history_bytes() > most_bytes + budget.total_bytes / 2 {
             self.raise_overdue(now);
         }
