@@ -31,6 +31,7 @@ pub(crate) struct Scenario {
 
 struct Run<'a> {
     rig: &'a Rig,
+    capture: &'a Capture,
     old: Option<Frr>,
     routers: Vec<Router<'a>>,
     prefixes: usize,
@@ -59,6 +60,7 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     let routers = (1..=UPSTREAM).map(|number| Router::start(&rig, number, scenario.prefixes));
     let mut run = Run {
         rig: &rig,
+        capture: &capture,
         old: None,
         routers: routers.collect::<Result<_>>()?,
         prefixes: scenario.prefixes.into(),
@@ -150,7 +152,10 @@ impl<'a> Stepwise<'a> for Run<'a> {
             self.sessions_with_cluster()? == sessions,
             "a session with the cluster has ended"
         );
+        // Each router now sends a Cease, and our FIN may come before its own.
+        self.capture.blame_closes();
         self.phase("back", Self::go_back)?;
+        self.capture.excuse_closes(|_| true);
         for router in &self.routers {
             let (lost, churned) = router.losses()?;
             ensure!(
