@@ -9,7 +9,7 @@ import collections
 
 from speakers import *
 
-HOLD, HIDDEN, REPLACED_AGAIN = 60, 19_000, 15_000
+HOLD, HIDDEN, REPLACED_AGAIN = 60, 19_000, 13_500
 NO_ADVERTISE = attribute(0xC0, 8, bytes.fromhex("ffffff02"))
 
 
