@@ -121,6 +121,7 @@ check "planted bugs" planted_bugs_apply
 # No build keeps all cores busy by itself.
 check build make --no-print-directory build &
 check python python_is_clean &
+check "pinned build" scripts/try-hand-over.sh build &
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check "test build" cargo test --locked --workspace --no-run
 wait
@@ -134,6 +135,7 @@ if [ -e "$logs/build.passed" ]; then
     check tutorial scripts/tutorial.sh &
     check "open lab" scripts/try-open-lab.sh
     check "separate machines" scripts/try-separate-machines.sh
+    check hand-over timeout --foreground $scenario_timeout_s scripts/try-hand-over.sh &
     (run_scenarios)
     wait
     # The tests' build of the program has the planted bugs, so this needs no build of its own.
