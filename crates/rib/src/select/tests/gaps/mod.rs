@@ -254,6 +254,7 @@ impl World {
             Decide(routes) if self.log.len() < 3 => {
                 self.shards.pace_floods(self.floods.1, &self.table);
                 self.shards.advance_rounds();
+                self.shards.load(&self.table);
                 self.log.extend(self.shards.decide(routes));
                 if !self.shards.wants_hold() {
                     self.resume();
@@ -386,6 +387,7 @@ impl World {
             None => return,
         }
         for _ in 0..3 * usize::from(self.kind.is_eager) {
+            self.shards.load(&self.table);
             self.log.extend(self.shards.decide(100));
             self.commit();
         }
