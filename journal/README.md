@@ -28,6 +28,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | **Routes** | How do changes get from sessions to shards? | [feed](feed.md) |
 | | How does a shard move without a stall? | [standby-shards](standby-shards.md) |
 | | Must a route that keeps changing wait for a barrier? | [contested-routes](contested-routes.md) |
+| | How are copies renewed without delaying changes? | [background copies](background-copies.md) |
 | | What moves when a node is added? | [placement](placement.md) |
 | | How does each family get a table of its own? | [tables](tables.md) |
 | | How did a family become one file, and what do unused ones cost? | [family-seam](family-seam.md) |

@@ -25,3 +25,15 @@ decisions flow again after 55 ms at the median and 64 at worst.
 
 Verdicts and the horizon need a leader that lasts. So after two changes of leader within 30 s, the normal timeout applies for 30 s.
 A leader that steps down says so in a hello, and nobody waits for its silence.
+
+## When the leader's site is lost
+
+In `kestrel-sites` nobody was suspended, and work moved only with the verdict, 240 ms after the loss. On virtual time, with sites 20 ms apart, these are the times until no node waits for the site:
+
+| | 6 nodes | 16 nodes |
+| --- | --- | --- |
+| A new leader may suspend those that never answered it, however full its links get afterwards. The silence of the last leader's zone counts from before the election. | 227-249 ms | 230-237 |
+| Successors in the last leader's zone come last. A dead one's turn had cost 68 ms. | 159-181 | 230-237 |
+| A zone is suspended in one entry, and the first round waits until the first answers are due. The entry had queued behind the election's backlog, on links in slow start. | 159-181 | 170-180 |
+
+The least for this design is about 160 ms: 48 of silence after the last heartbeat's 10 ms, and a round trip each for the pre-vote, the vote, the first answers, the commit and its news.

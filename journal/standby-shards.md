@@ -60,7 +60,10 @@ The return's gain is the standbys' own. Peak memory rose from 507 MiB to 544, an
 The first withdraw barrier now ends 35 to 80 ms after the entry that moves the work, where it took over 300.
 
 **The review was the next wait.** Activating and reviewing one shard took 7 ms, and a survivor had 13. So a standby notes its last 256 routes, which are decided at
-once, and reviews give way until all shards are active. Activation still walks the shard's part of the Loc-RIB, in about 2 ms, so it grows with the prefixes, though not with the paths.
+once, and reviews give way until all shards are active.
 
-**What is left.** Two seconds after a death the copies are renewed, and in a burst that delays some changes by 0.3 to 1.5 s. It did so before standbys too (1.2 s), when only slots were copied.
-Nothing was measured at 20 million paths, nor what the second feed costs a load.
+**Activation then still walked the shard's part of the Loc-RIB,** to learn what was last decided. That took 1 to 2 ms a shard at 1.1 million prefixes, and so 21 ms from a survivor's first shard to its last.
+Now it loads only the recent and the unproven routes, any other at its first turn, and the rest just before the shard's review (`rib/select/shard/activation.rs`). A route is loaded once, as a later withdrawal may not be in the table yet.
+Two other ways were dropped on paper. A standby that follows the table's undo logs would have to hold their floor back. Prefetching would gain a factor, and still grow with the table.
+
+[Renewing the copies](background-copies.md) has a page of its own. What the second feed costs a load was not measured.

@@ -47,8 +47,8 @@ Times are in ms from 160 ms before the node was taken out, which is its last ans
 In the one whole run, on five nodes and without [the SACK prompt](waking-peers.md), the p99 around a death was 231 ms, and 154 around the leader's. Before either death the slowest change took 50 to 100 ms.
 That run also sent a slot's copy in smaller steps, which showed no gain. No run had a false alarm.
 
-**Why 16 nodes suspended nobody there is not known.** On another machine, with a tenth of the table and 75 clients, they did after 52 ms. The suspects are scheduling delay, which stretches the wait, and
-the rule on full links, which counts any wait for credit in the last 2 s. The first build met the latter, as is told below.
+The likely reason why 16 nodes suspended nobody is [bug 675](bugs/bug-675-spike-disables-suspension.md), though scheduling delay stretches the wait too, and that host was not tried again. With the bug mended, on a quiet host,
+three deaths of three on 16 nodes were suspended 101 to 121 ms before the node was taken out. On five nodes the p99 around the leader's death was 67 ms, in one run.
 
 With the prompt, one or two peers in a death still resend only after 200 ms.
 

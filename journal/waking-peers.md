@@ -41,4 +41,11 @@ The duplicate ACKs were dropped, as they helped only smoltcp, which no router ru
 
 ## What is missing
 
+Without the prompt, the death of the only ingress node cannot cost a busy Linux peer less than its timer. At the reference load the address had moved 50 ms after the death, and half of the peers that had lost data resent 200 ms later.
+Nobody has what that node swallowed, and a peer with a full congestion window sends nothing that we could truthfully SACK. Three other ways were dropped on paper:
+
+- Keep the last two segments unacknowledged, to have something true to SACK and renege on. That delays every ACK, by which an UPDATE counts as saved.
+- Try reneging once on each connection, with bytes that we have. That cuts every peer's congestion window, and shows routers an odd stack at each start.
+- Turn the prompt on for peers whose SYN looks like Linux's. A wrong guess can cost the session.
+
 A Linux peer that has lost a single segment, and writes nothing more, still waits for its timer: no SACK can name the first segment. No BSD stack has been tried.
