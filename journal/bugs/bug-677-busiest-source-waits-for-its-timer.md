@@ -7,4 +7,6 @@ dropped what lay beyond. Only a busy peer had sent that far. [The earlier guess]
 
 **The fix.** A resumed connection keeps up to 9 KiB from beyond its window, once. The SACK is of bytes that we have, so it is safe on any stack. The same peer then resent after 50 ms. These are single runs on a busy machine.
 
+A trace of the segments then showed a second cause: frames over 2 KB were not kept for the new owner, and a busy peer's segments arrive merged. Now one of up to 9 KiB is, in the same memory. Its gain alone was not timed.
+
 The test is `a_successor_sacks_a_few_segments_beyond_its_own_window_and_no_more`.

@@ -17,8 +17,9 @@ use cluster::{SLOTS, SlotId, slot_of};
 /// A busy peer must not push out the one segment of a quiet peer in the same slot.
 const FRAMES_PER_PEER: usize = 3;
 const FRAMES_PER_SLOT: usize = 12;
-/// A longer frame holds several segments, or is one of many, and a peer soon probes for those.
-const LONGEST_FRAME_BYTES: usize = 2048;
+const BYTES_PER_SLOT: usize = 24 << 10;
+/// A jumbo frame, or a few segments that a NIC has merged. A longer frame is one of many, and a peer soon probes for those.
+const LONGEST_FRAME_BYTES: usize = 9 << 10;
 
 /// For each slot its data, and then its resets, in the order in which they were seen. A reset must
 /// neither displace nor overtake the data before it, which may be a NOTIFICATION.
@@ -63,13 +64,15 @@ impl ReplayBuffer {
             seen: now,
             frame: Bytes::copy_from_slice(frame),
         });
-        let of_peer = || kept.iter().enumerate().filter(|(_, it)| it.peer == peer);
-        if of_peer().count() > FRAMES_PER_PEER
+        while let own = kept.iter().enumerate().filter(|(_, it)| it.peer == peer)
+            && (own.clone().count() > FRAMES_PER_PEER
+                || bytes(own.clone().map(|it| it.1)) > LONGEST_FRAME_BYTES)
             && let Some((first, _)) =
-                of_peer().min_by_key(|(_, it)| it.sequence.wrapping_sub(sequence) as i32)
+                own.min_by_key(|(_, it)| it.sequence.wrapping_sub(sequence) as i32)
         {
             kept.remove(first);
-        } else if kept.len() > FRAMES_PER_SLOT {
+        }
+        while kept.len() > FRAMES_PER_SLOT || bytes(kept.iter()) > BYTES_PER_SLOT {
             kept.pop_front();
         }
     }
@@ -81,6 +84,10 @@ impl ReplayBuffer {
         let recent = kept.filter(|it| it.is_recent(now));
         recent.map(|it| it.frame).collect()
     }
+}
+
+fn bytes<'a>(all: impl Iterator<Item = &'a Kept>) -> usize {
+    all.map(|it| it.frame.len()).sum()
 }
 
 impl Kept {
@@ -113,6 +120,16 @@ mod tests {
         let slot = slot_of(peer(1));
         assert_eq!(replay_buffer.take(slot, now).concat(), [0, 6, 5, 4]);
         assert!(replay_buffer.take(slot, now).is_empty());
+    }
+
+    /// Bug 677.
+    #[test]
+    fn of_a_busy_peers_merged_frames_the_last_is_kept() {
+        let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
+        replay_buffer.note(peer(1), 0, false, &[0], now);
+        (1..9).for_each(|byte| replay_buffer.note(peer(2), byte.into(), false, &[byte; 6000], now));
+        let kept = replay_buffer.take(slot_of(peer(1)), now);
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| it[0])), [0, 8]);
     }
 
     /// A closed socket answers our data with a reset at our ACK, which is where its Cease begins.
