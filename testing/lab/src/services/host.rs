@@ -48,8 +48,8 @@ struct Session<'a> {
     socket: TcpStream,
     judge: Judge<'a>,
     state: State,
-    /// The reflector sends no byte until all copies know of the connection.
-    has_read: bool,
+    /// The length of our first words, until the reflector has sent any.
+    unanswered_bytes: Option<usize>,
     has_end_of_rib: bool,
     is_readable: bool,
     /// The start of a message.
@@ -145,7 +145,7 @@ impl<'a> Host<'a> {
                 if let Err(error) = read.and_then(|()| session.write(&self.hosts, now)) {
                     // A node takes its TCP handshakes with it, and a real PE then dials again.
                     if let Some(lost) =
-                        place.take_if(|it| !it.has_read && self.findings.has_fault())
+                        place.take_if(|it| it.is_unheard() && self.findings.has_fault())
                     {
                         self.redial(lost);
                         continue;
@@ -238,21 +238,18 @@ impl<'a> Host<'a> {
             self.poll
                 .registry()
                 .register(&mut socket, Token(place), Interest::READABLE)?;
+            let open = wire::open(own.address, HOLD_TIME_S, &own.families());
+            let unsent = VecDeque::from([&open[..], &KEEPALIVE].concat());
             self.sessions[place] = Some(Session {
                 pe,
                 socket,
                 judge,
                 state: State::Opening,
-                has_read: false,
+                unanswered_bytes: Some(unsent.len()),
                 has_end_of_rib: false,
                 is_readable: false,
                 unread: Vec::new(),
-                unsent: [
-                    &wire::open(own.address, HOLD_TIME_S, &own.families())[..],
-                    &KEEPALIVE,
-                ]
-                .concat()
-                .into(),
+                unsent,
                 orders: VecDeque::new(),
                 followers: Vec::new(),
                 heard: Instant::now(),
@@ -264,6 +261,13 @@ impl<'a> Host<'a> {
 }
 
 impl<'a> Session<'a> {
+    /// P1 lets a fault end a connection only while none of its OPEN has been acknowledged.
+    fn is_unheard(&self) -> bool {
+        unacknowledged(&self.socket).is_ok_and(|bytes| {
+            (self.unanswered_bytes).is_some_and(|all| bytes + self.unsent.len() >= all)
+        })
+    }
+
     fn is_done(&self) -> bool {
         let has_sent =
             self.unsent.is_empty() && self.orders.is_empty() && self.followers.is_empty();
@@ -323,7 +327,7 @@ impl<'a> Session<'a> {
         let (now, mut rest) = (Instant::now(), &buffer[..len]);
         self.is_readable = len == buffer.len();
         findings.longest_silence = findings.longest_silence.max(now - self.heard.max(start));
-        (self.heard, self.has_read) = (now, true);
+        (self.heard, self.unanswered_bytes) = (now, None);
         while let Some((kind, message)) = bgp::frame(rest)? {
             rest = &rest[message.len()..];
             match kind {
