@@ -290,3 +290,22 @@ A second reader saw a first form of each change. What they asked for is done, bu
 | `a_lone_peer_is_helped_at_the_last_rack…` | Recovery is timed from when a rack's fourth withdrawal is 10 s old, as that lasts 40 s by design. | The old test was wrong. In such a run all recovery still gets up to 10 s more. |
 | `a_lasting_flood_on_equal_cards…` (135) | Its four rates run side by side, and any other failure counts first. At 99 and 60 Mbit/s all twelve timings now pass. | As strict. To begin with the slowest, as we first did, hid the other rates. |
 | `a_standby_takes_over_with_the_paths_that_it_has` | It waits for its flood to end before it counts. | The old test was wrong. As strict. |
+
+## Tests that changed with RPKI, upgrades, rounds of floods and large crowds
+
+A second reader, who wrote none of these changes, compared them with 97dcb383. They were read, and not run unless the row says so.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `try-separate-machines.sh` (c7a9839f) | A stall of 30 ms, where it was 100, shows that a fault has reached the nodes. | **Less strict.** Any gap of 30 ms between a client's UPDATEs that begins within 250 ms of the fault counts, so a busy machine can pass with no fault. It guards the lab, and no promise. |
+| `services`: dialling again | In a phase with a fault, a PE that had read nothing could dial again. | **It was less strict than P1,** which allows that only while none of the OPEN is acknowledged. The reader added that condition, and nobody has read it since. In 14 runs that killed the leader in `connect`, 19 connections met it, and none failed it. |
+| `services`: the judge | Routes that follow a right one are taken in a loop of their own. | As strict. Each still has its bytes, label and former state compared. |
+| the lab's checker | Prefixes with the same input share a history, locations are judged side by side, and clients may have policies and ADD-PATH. | As strict for the clients that it had. Those with ADD-PATH are new, and may be sent a path that another beats. A timed client's next hop now costs 0 in named locations. |
+| the export's search | A pull that passes other views may send their states. | **Less strict,** by design: a route may be sent and replaced in one pull. It must still end that pull in a state that was allowed before. Every run now has `crowd_views` 2. |
+| `memory/tests.rs` | A joiner has 10 s to get its routes before it is made a standby. | The same assertions. |
+| `change_tests`, `select/tests/gaps` | They settle only once nothing is postponed. | As strict. |
+| `a_crowd_waits_out_a_load…` | It names its budget. | The same result is asked for. With a large budget there is no wait, which a new test says. |
+| `interop-services` | ExaBGP may show AIGP as bytes. | As strict for the others. For ExaBGP the metric's last four bits are not compared. |
+| `probation.rs` | It went with probation. | It showed nothing of peers. |
+| `make test` | Test programs run side by side. `upgrade.toml` is now `two-releases.toml`, unchanged. | As strict: any program's failure counts, and the documents' tests still run. |
+| three planted bugs | They follow the code. | The same mistakes. That the simulator still finds them was not checked. |

@@ -7,7 +7,7 @@ Meanwhile sources flood and restart, the policy changes, a cache breaks off its 
 
 FAULT is none, kill, crash, pause, blip, partition, drain or cold. In the last all nodes die, and the caches or the producers
 return late: clients with graceful restart must then get nothing but what they had.
-SPOIL=gap and SPOIL=back show that the judge sees those."""
+With an odd seed the clients have a location of their own. SPOIL=gap and SPOIL=back show that the judge sees those."""
 
 import array
 import collections
@@ -33,6 +33,14 @@ COMPLAINTS, COUNTS, VERSIONS, draw = collections.Counter(), collections.Counter(
 # The source that each kind of fact had chosen when the round began.
 BEGAN = {"ROAs": 0, "IGP": 0}
 
+RANKED = """[igp.location.far]
+routers = ["10.255.0.9"]
+[[peer]]
+address = "198.19.1.0/24"
+group = "clients"
+location = "far"
+add_path.send = 2
+"""
 TEXT = config(
     clients='families = ["ipv4", "ipv6", "bgp-ls"]\nimport = "validated"\ngraceful_restart = true',
     rest="""
@@ -44,7 +52,8 @@ caches = ["127.0.0.1:3323", "127.0.0.1:3324"]
 [igp]
 routers = ["10.255.0.9"]
 track = ["10.255.0.0/24", "2001:db8:ff::/48"]
-""",
+"""
+    + RANKED * (SEED % 2),
 )
 
 
@@ -315,8 +324,15 @@ class World:
                 it.join()
 
     def apply(self):
+        def edit(text):
+            # These make the writer fetch everything afresh.
+            if draw.random() < 0.5:
+                text = text.replace("[rpki]", f"[rpki]\nrefresh = {self.preference}")
+                text = text.replace('"10.255.0.9"', f'"10.255.0.9", "10.255.0.{self.preference}"')
+            return text.replace("local_pref = 150", f"local_pref = {self.preference}")
+
         self.preference += 1
-        file = edited(self.lab, lambda text: text.replace("local_pref = 150", f"local_pref = {self.preference}"))
+        file = edited(self.lab, edit)
         assert wait_for(lambda: not cli(self.lab, "config", "apply", "--force", file, node=(self.victim + 1) % NODES).returncode, 30)
 
     def break_cache(self):
