@@ -45,6 +45,8 @@ impl Service {
                 .await?;
             }
             let (mut restart, mut reply) = (restart.clone(), Reply::default());
+            // A reply that fails loses its pieces, and their streams begin anew. So a busy node gives fewer.
+            let enough = Instant::now() + LONGEST_WAIT / 5;
             let mut slices = TAP_SLICES.div_ceil(self.handle.threads.groups());
             let thread = (self.handle.threads.of_group(group), Duration::ZERO);
             let tapped = self.on_thread(thread, "it is too busy", move |it| {
@@ -52,7 +54,7 @@ impl Service {
                 let is_done = (it.upgrading_sessions()?).tap(
                     attempt,
                     &std::mem::take(&mut restart),
-                    slices == 0,
+                    slices == 0 || Instant::now() >= enough,
                     &mut reply,
                 )?;
                 Ok(is_done.then(|| std::mem::take(&mut reply)))
