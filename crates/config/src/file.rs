@@ -390,6 +390,7 @@ pub(crate) struct Group {
     /// The most data in one TCP segment, in both directions. Default: what the interface carries.
     pub(crate) tcp_mss: Option<At<u16>>,
     /// After a failover, SACK the lost bytes and renege, so that a Linux peer resends them at once.
+    // That saves a timeout of 200 ms. It is off as other stacks are untested: see journal/waking-peers.md.
     pub(crate) tcp_sack_prompt: Option<bool>,
     /// A peer that reads nothing for so many seconds loses its session (RFC 9687). Default: 480,
     /// or twice the hold time if that is more.
