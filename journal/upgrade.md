@@ -49,11 +49,12 @@ Single runs, on a machine with three times as much other work as it has cores.
 | nodes on each side, sessions, prefixes | changes a second | the command's pause | the longest that a peer saw |
 | --- | --- | --- | --- |
 | 3, 50, 20,000 | 2,000 | 33 to 61 ms | 80 to 320 ms |
+| the same, signed, between protocols 12 and 13 | 2,000 | | 204 ms over, 213 ms back |
 | 5, 262, 1.1 million | none by then | 51 ms | |
 | 16, 1,262, 150,000 | 5,000 | 230 ms | 480 ms |
 | the same | 40,000, with which it was seconds behind anyway | 338 ms | 1.2 s |
 
-Four million paths were 125 MB as UPDATEs, and took 25 s to copy and compare where their first load had taken 21 s.
+`kestrel-upgrade` has not been run at its full size. Four million paths were 125 MB as UPDATEs, and took 25 s to copy and compare where their first load had taken 21 s.
 A peer often sees 200 ms more than the command. That fits its retransmission timeout: what it sent in the pause was never acknowledged, as when [an ingress node dies](waking-peers.md).
 
 ## Found by reading it again
