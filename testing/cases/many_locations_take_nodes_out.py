@@ -18,14 +18,14 @@ group = "feeds"
 """
 PLACES = "".join(
     f"""[igp.location.l{n}]
-costs = {{ "10.0.{n}.0/24" = 1 }}
+costs = {{ "10.0.{n % 256}.0/24" = 1 }}
 default_cost = 10
 [group.l{n}]
 role = "client"
 location = "l{n}"
 add_path.send = {DEPTH}
 [[peer]]
-address = "198.19.2.{n}"
+address = "198.19.{2 + n // 256}.{n % 256}"
 group = "l{n}"
 """
     for n in range(LOCATIONS)

@@ -103,7 +103,7 @@ pub(crate) const RECONSIDERED_BYTES: usize = sized(256 << 10, 300);
 pub(crate) const MANY_RECONSIDERED: usize = sized(2048, 4);
 /// An entry of the log takes no further page of facts at this size.
 pub(crate) const FACT_ENTRY_BYTES: usize = sized(96 << 10, 64);
-/// The next hops whose costs from every location are kept at hand.
+/// The next hops whose costs from up to 256 locations are kept at hand.
 pub(crate) const KNOWN_NEXT_HOPS: usize = sized(16_384, 1);
 /// The paths of released shards that one slice frees.
 pub(crate) const DROPPED_PATHS: usize = sized(8192, 4);

@@ -208,7 +208,7 @@ impl Ranker {
     }
 
     fn look_up_costs<P: Payload>(&mut self, store: &Store, paths: &[Candidate<P>]) {
-        if self.known_costs.len() > KNOWN_NEXT_HOPS {
+        if self.known_costs.len() * self.locations.len().div_ceil(256) > KNOWN_NEXT_HOPS {
             self.known_costs.clear();
         }
         self.costs.clear();
