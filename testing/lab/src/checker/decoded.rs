@@ -122,7 +122,9 @@ impl DecodedUpdate {
         let mut expected = world
             .exported(self.path.version, self.form)
             .unwrap_or_default();
-        self.editor = ExportPolicy::editor_of(&attributes);
+        // Routes from a real table may have any community.
+        let has_policies = world.peer(self.path.source).names_regions;
+        self.editor = ExportPolicy::editor_of(&attributes).filter(|_| has_policies);
         if let Some(editor) = self.editor {
             ExportPolicy::edit(editor, &mut expected);
             attributes.sort_communities();
