@@ -67,3 +67,16 @@ Now it loads only the recent and the unproven routes, any other at its first tur
 Two other ways were dropped on paper. A standby that follows the table's undo logs would have to hold their floor back. Prefetching would gain a factor, and still grow with the table.
 
 [Renewing the copies](background-copies.md) has a page of its own. What the second feed costs a load was not measured.
+
+## With all of that
+
+Single runs of 9df53c87, with a few lines of tracing, on 32 cores and with shorter bursts than the scenarios have. Activating a shard now takes 0.2 ms, and 0.6 at 20 million paths.
+
+| | measured | target |
+| --- | --- | --- |
+| 16 nodes, p99 around the death of the busiest source's owner, on a noisy host | 140 ms | 150 |
+| `carrier`'s 20 million paths, with only 100 prompt clients, two policies and two locations: p99 around a death | **243 ms** | 200 |
+| the same, over the node's return | 41 ms | 200 |
+| `kestrel-midtable`: `transfer` over `transfer-calm`, 22.5 s and 19.2. A time limit cut the run off before its verdict. | **3.3 s** | 3 |
+
+At 20 million paths the last shard was active about 40 ms after the suspension, yet changes stayed late for 0.4 s. That was not traced. The review is the suspect: with rankings it queues every route of a shard, ahead of new changes.
