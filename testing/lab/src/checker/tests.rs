@@ -427,6 +427,7 @@ fn a_route_must_have_passed_the_clients_own_policy() {
     let under = |policy, alter| {
         let mut story = three_versions();
         story.world.peers[usize::from(CLIENT)].policy = Some(policy);
+        story.world.peers[usize::from(A)].names_regions = true;
         story.hears_as(CLIENT, &[(40, 3)], alter);
         story
     };
