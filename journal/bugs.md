@@ -530,5 +530,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 701 | [SIGTERM never ended the last nodes of a released cluster](upgrade.md#found-by-an-independent-tester) | mended |
 | 702 | [a released cluster confirmed changes that reached no peer](upgrade.md#found-by-an-independent-tester) | mended |
 | 715 | [clients behind a narrow link kept all floods stopped](bugs/bug-715-narrow-links-stop-floods.md) | mended |
+| 730 | [a flood on starved nodes can end bystanders' sessions](bugs/bug-730-flood-on-starved-nodes.md) | open |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -1,0 +1,21 @@
+# Bug 730: a flood on starved nodes can end bystanders' sessions
+
+**Open.** The audit's `floods-routed` showed it at `9461f3a0`, on 32 cores with a load of 70 to 120. `target/audit 'floods-routed: many peers'` runs only that attack.
+200 peers flood their own connections, with 270,000 packets a second in all, while six nodes with one thread each restart in turn.
+
+For two minutes the leader kept moving the doors, 119 times, as peers were not heard through them. One node had not left a minute after SIGTERM, and another took 54 s.
+The audit counted 17 faults of P1, and five more bystanders lost their sessions. Afterwards all tables were right within 0.6 s.
+
+The cause is not proven. In the second minute the watchdog saw workers get 5 to 10% of a core, but it said nothing in the first, when sessions had already ended.
+Connections were newly policed 1,509 times, so each move may let the flood through again until its new owner has noticed it.
+
+Nor is it known whether `97dcb383` does the same. With that attack alone and a load near 60, the six restarts took 19 s there and 33 s at `9461f3a0`, in one run each.
+In another full run at `9461f3a0` they took 11 s.
+
+## Other runs on that machine
+
+| Part | Failure | What the logs show |
+| --- | --- | --- |
+| `floods-routed` | P3: one comparison of tables passed its 30 s, after the attacks | Workers ran for 0 to 12 ms in a second, and were taken out as stuck again and again. No session ended, and the four later comparisons were right. |
+| `floods` | P6: a healthy node was taken out | Its worker had run for 42 ms in 1,017. |
+| `upkeep-five`, at `3c36780e` | P7: a node had not left after a minute | For 45 s it was needed for the majority, as joins took over 20 s each. It then drained for 15 s, until it was killed. The watchdog said nothing. |
