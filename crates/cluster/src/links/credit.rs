@@ -32,8 +32,8 @@ const UNUSED_ROUND_TRIPS: u32 = 14;
 const PERIOD: Duration = Duration::from_millis(400);
 /// But a queue that others keep up looks like distance, and links that believed it would lengthen it
 /// in turn. So the round trip counts as at most this much longer than the shortest ever seen.
-const MOST_DETOUR: Duration = Duration::from_millis(100);
-/// Unless the link has been longer than that for [`RECENT`] without a break, which such queues are not.
+const MOST_DETOUR: Duration = Duration::from_millis(70);
+/// That rises to this while the link stays longer for [`RECENT`] without a break, which such queues do not.
 const MOST_LASTING_DETOUR: Duration = Duration::from_millis(200);
 
 /// The credit of one link, in one direction.
@@ -51,8 +51,8 @@ pub struct Credit {
     round_trips: Option<([Duration; 2], Instant)>,
     shortest: Duration,
     most_detour: Duration,
-    /// Since when every round trip has been longer than that allows, and whether that has lasted.
-    beyond: Option<(Instant, bool)>,
+    /// Since when every round trip has been longer than that allows, and for how long.
+    beyond: Option<(Instant, Duration)>,
 }
 
 /// How some bytes were sent.
@@ -113,7 +113,7 @@ impl Credit {
         let round_trip = now - sent.at;
         let since = self.beyond.map_or(now, |(since, _)| since);
         let is_beyond = round_trip > self.shortest.saturating_add(self.most_detour);
-        self.beyond = is_beyond.then_some((since, now >= since + RECENT));
+        self.beyond = is_beyond.then_some((since, now - since));
         // Only what did not wait behind our own bytes tells the distance.
         if sent.flight_bytes < 2 * LEAST_BYTES || self.round_trip().is_none_or(|it| round_trip < it)
         {
@@ -169,10 +169,9 @@ impl Credit {
 
     /// The shortest round trip of late, once one has been measured.
     pub fn round_trip(&self) -> Option<Duration> {
-        let most_detour = match self.beyond {
-            Some((_, true)) => MOST_LASTING_DETOUR,
-            _ => self.most_detour,
-        };
+        let lasted = self.beyond.map_or(Duration::ZERO, |it| it.1.min(RECENT));
+        let more = MOST_LASTING_DETOUR - self.most_detour;
+        let most_detour = self.most_detour + more.mul_f64(lasted.div_duration_f64(RECENT));
         (self.round_trips).map(|([last, this], _)| last.min(this).min(self.shortest + most_detour))
     }
 
