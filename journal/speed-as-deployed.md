@@ -77,3 +77,42 @@ These are single runs of bc515307, by the same method. Every run that ended kept
 | `next-hop-large` | `bfd` | 0.59 s | 1 s |
 
 `kestrel-talking` was cut off after 130 s in `reconnect`, and may have been stuck.
+
+## With floods merged in rounds
+
+[Floods are merged](merging-floods.md) again in 82ef35f0, which took turns with the release by the method above, each under its own lab.
+The seeds, 73921 to 73923, were fresh. All twelve runs kept every promise and lost no session. They are in the order of their seeds.
+
+**The host was busy in three of the six pairs.** `vcpu_wait_s` is how long the processors together waited for it, over a pair
+of about 175 s, so it does not tell which phase was hit. Only the second turn was quiet for both commits.
+
+| | f675947c | 82ef35f0 | target |
+| --- | --- | --- | --- |
+| `vcpu_wait_s` | 18, 9, **179** | **140**, 3, **116** | |
+| **`kestrel`, 16 nodes** | | | |
+| `load`, s | 9.30, 9.19, 9.02 | 4.13, 4.26, 4.80 | 4 |
+| `load`, the nodes' processor time, s | 152, 158, 150 | 60, 52, 69 | |
+| `join`, s | 2.38, 2.64, 2.32 | 2.17, 2.16, 2.42 | 2.5 |
+| `burst`, p99 ms | 54.6, 74.2, 137.5 | 35.3, 26.2, 104.1 | 22 |
+| `burst`, busy cores | 20.0, 19.6, 18.0 | 19.4, 19.7, 17.3 | |
+| `burst-wide`, p99 ms | 77.6, 78.8, 197.2 | 880.1, 25.0, 108.0 | 22 |
+| `withdraw`, s | 8.20, 7.56, 9.57 | 6.04, 5.84, 6.71 | 3.5 |
+| `announce`, s | 6.89, 6.26, 8.42 | 4.54, 4.47, 5.26 | 2.8 |
+| a node's peak memory, MiB | 344, 343, 338 | 397, 403, 388 | 400, or 500 with warm deciders |
+| **`kestrel-kill --nodes 5`** | | | |
+| `load`, s | 6.84, 5.76, 7.11 | 3.26, 3.22, 3.16 | |
+| `join`, s | 2.09, 1.98, 2.10 | 2.42, 2.05, 2.03 | 2.5 |
+| `burst`, p99 ms around the death | 477, 505, 584 | 96, 85, 101 | 100 |
+| `burst`, p99 ms of the whole phase | 474, 448, 546 | 209, 186, 79 | |
+| `burst`, longest delay, ms | 701, 626, 699 | 498, 500, 162 | |
+| `burst-leader`, p99 ms around the death | 381, 393, 485 | 74, 56, 66 | 100 |
+| `burst-leader`, p99 ms of the whole phase | 330, 356, 435 | 31, 23, 25 | |
+| `burst-leader`, longest delay, ms | 491, 478, 566 | 140, 79, 259 | |
+| `peel`, s | 4.69, 4.55, 5.82 | 6.33, 5.93, 6.01 | |
+| a node's peak memory, MiB | 467, 472, 466 | 597, 616, 607 | |
+
+- A load takes half the time. It still misses its target in every run, as do both bursts, `withdraw` and `announce`.
+- Five deaths of six met their target, and the sixth missed it by 1 ms.
+- One `burst-wide` had a p99 of 880 ms, far more than the release had on a busier host. The host may be the cause, but that was not shown.
+- In two runs of three, one of them quiet, the whole `burst` with a death had twice the p99 of the second around that death.
+- Worse than the release, by medians: memory (16% on 16 nodes, 30% on 5), and `peel` on 5 nodes (28%).
