@@ -19,3 +19,5 @@ In another full run at `9461f3a0` they took 11 s.
 | `floods-routed` | P3: one comparison of tables passed its 30 s, after the attacks | Workers ran for 0 to 12 ms in a second, and were taken out as stuck again and again. No session ended, and the four later comparisons were right. |
 | `floods` | P6: a healthy node was taken out | Its worker had run for 42 ms in 1,017. |
 | `upkeep-five`, at `3c36780e` | P7: a node had not left after a minute | For 45 s it was needed for the majority, as joins took over 20 s each. It then drained for 15 s, until it was killed. The watchdog said nothing. |
+
+At `9461f3a0` all three parts passed once the load had eased, each in under two minutes.
