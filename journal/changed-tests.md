@@ -307,10 +307,10 @@ A second reader, who wrote none of these changes, compared them with 97dcb383. T
 | `a_crowd_waits_out_a_load…` | It names its budget. | The same result is asked for. With a large budget there is no wait, which a new test says. |
 | `interop-services` | ExaBGP may show AIGP as bytes. | As strict for the others. For ExaBGP the metric's last four bits are not compared. |
 | `probation.rs` | It went with probation. | It showed nothing of peers. |
-| `make test` | Test programs run side by side. `upgrade.toml` is now `two-releases.toml`, unchanged. | As strict: any program's failure counts, and the documents' tests still run. |
+| `make test` | Test programs run side by side. | As strict: any program's failure counts, and the documents' tests still run. |
 | three planted bugs | They follow the code. | The same mistakes. That the simulator still finds them was not checked. |
 | `death_sheds_a_stalled_client` (504) | The second client misses 13,500 replacements, where it was 15,000. | A smaller load, which still tells the bug. Run once each: it passes, and fails with the fix taken out. The old one also failed at 97dcb383. |
 | `migrate` | The reflector may close first in the phase `back`. | **Less strict** than its reason needs: in that phase any close is excused, even one before the router's Cease. Earlier closes and lost routes still count. |
 | the lab's limit for P3 | A client that always reads slowly also gets the time that its bytes take. | As strict for the clients that it had. For the new ones the limit grows with all that we send in the phase, so it is looser than 30 s from their last backlog. |
 | `backlog.rs` | Churn is no flood, and a withdrawn table counts sooner. | They follow the rule, and show nothing of peers. |
-| `many_locations_take_nodes_out`, `upgrade` | Over 256 locations are possible, and the churn lasts 10 s. | The first is as strict. The second is new: its upgrade may now take 10 s, and not 3. |
+| `many_locations_take_nodes_out`, `hand-over` | Over 256 locations are possible, and the churn lasts 10 s. | The first is as strict. The second is new: its upgrade may now take 10 s, and not 3. |

@@ -21,7 +21,7 @@ scenarios=(
     floods
     carrier-small
     data-centre-small
-    upgrade
+    hand-over
     roles "agree-roles --target bird"
     blackout
     bmp
@@ -135,7 +135,7 @@ if [ -e "$logs/build.passed" ]; then
     check tutorial scripts/tutorial.sh &
     check "open lab" scripts/try-open-lab.sh
     check "separate machines" scripts/try-separate-machines.sh
-    check hand-over timeout --foreground $scenario_timeout_s scripts/try-hand-over.sh &
+    check "pinned hand-over" timeout --foreground $scenario_timeout_s scripts/try-hand-over.sh &
     (run_scenarios)
     wait
     # The tests' build of the program has the planted bugs, so this needs no build of its own.

@@ -25,7 +25,7 @@ fi
 
 status=0
 said=$(STRATUS_BIN=$old STRATUS_SECOND_BIN=$PWD/target/release/stratus \
-    target/release/stratus-lab run scenarios/upgrade.toml --signed "$@" 2>&1) || status=$?
+    target/release/stratus-lab run scenarios/hand-over.toml --signed "$@" 2>&1) || status=$?
 echo "$said"
 [ $status = 0 ] || exit $status
 if [ "$(grep -o ', protocol [0-9]*$' <<<"$said" | sort -u | wc -l)" != 2 ]; then

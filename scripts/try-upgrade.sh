@@ -10,7 +10,7 @@ export STRATUS_BIN=$folder/stratus
 ln -s "$old" "$STRATUS_BIN"
 
 # The lab names each phase as it begins, and by the first all nodes run.
-target/release/stratus-lab run scenarios/two-releases.toml 2>&1 | while IFS= read -r line; do
+target/release/stratus-lab run scenarios/upgrade.toml 2>&1 | while IFS= read -r line; do
     [ "$line" != load ] || ln -sf "$new" "$STRATUS_BIN"
     echo "$line"
 done
