@@ -61,5 +61,7 @@ With both, the two attacks peaked at 243 and 285 MiB, and were over after 31 and
 
 **Left.** A joiner fetches up to a table for each client that lags with views of its own. A trace also showed that a lagging session takes one step for each trip through the journal,
 even while the encoder is idle: 42% of those offers were under 20 KB.
+With postponed floods, and a load average of 120 to 180 on 32 cores, growth took a node to 346 and 366 MiB, and the cluster did not settle within a minute.
+A sweep's least credit doubles after 8 s, also while floods are stopped. Whether that is the cause was not examined.
 
 **Test.** The audit's `all-at-once`, `repeats_under_attack.py`, and `exporting/overflow.rs`.
