@@ -1,6 +1,6 @@
 # Speed as deployed
 
-What do the changes between f675947c (the release) and 70715502 gain, all together?
+What do the changes between f675947c (the release) and 70715502 gain, all together? [The latest figures](#with-floods-merged-in-rounds) are at the end.
 
 ## Method
 
@@ -61,7 +61,7 @@ their seeds. Two runs show a direction, and not the spread.
 
 ## Without the merging of floods
 
-70715502 still [merged floods](merging-floods.md), which has since been taken out. **So its gains in bulk work do not hold today:** bc515307 loads in 8.2 to 9.6 s, as the release does.
+70715502 still [merged floods](merging-floods.md), which was then taken out. **So its gains in bulk work did not hold:** bc515307 loads in 8.2 to 9.6 s, as the release does.
 These are single runs of bc515307, by the same method. Every run that ended kept every promise.
 
 | scenario | | measured | target |
@@ -116,3 +116,37 @@ of about 175 s, so it does not tell which phase was hit. Only the second turn wa
 - One `burst-wide` had a p99 of 880 ms, far more than the release had on a busier host. The host may be the cause, but that was not shown.
 - In two runs of three, one of them quiet, the whole `burst` with a death had twice the p99 of the second around that death.
 - Worse than the release, by medians: memory (16% on 16 nodes, 30% on 5), and `peel` on 5 nodes (28%).
+
+### The other scenarios
+
+These are single runs of a407dad2, whose product code is that of 82ef35f0, on a machine of the same kind and with nothing to take turns with.
+All ten kept every promise, with no lost session, repeat or needless withdrawal. Scenarios with one seed ran back to back, and share their `vcpu_wait_s`.
+Misses are bold.
+
+| scenario | seed | `vcpu_wait_s` | peak MiB | | measured | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kestrel-upgrade` | 86451 | 24 | 355 | longest pause in `upgrade`, `back` | 0.23, 0.21 s | 1 s |
+| | | | | their p99 | 65, 41 ms | |
+| `kestrel-worst` | 86451 | 24 | 359 | p99 around the death in `burst-source`, `burst-door` | 106, 75 ms | 150 ms |
+| | | | | p99 of those whole phases | 359, 38 ms | |
+| `kestrel-midtable` | 86452 | 4 | **562** | what a death costs (25.46 less 18.24 s) | **7.2 s** | 3 s |
+| `kestrel-sites` | 86452 | 4 | 448 | p99 of `burst`, `trickle` | **888**, 108 ms | 250, 120 ms |
+| | | | | `site-lost`: p99 around the death; of the whole phase | **746**; 945 ms | 600 ms; none |
+| | | | | `load` | **11.2 s** | 10 s |
+| `kestrel --signed` | 86453 | 2 | 398 | p99 of `burst`, `burst-wide` | 90, **623 ms** | 100 ms |
+| | | | | `join` | 12.4 s | 15 s |
+| | | | | `withdraw`, `announce` | 16.6, 12.0 s | |
+| `kestrel-flap` | 86453 | 2 | 386 | `back-to-back` | 6.6 s | 12 s |
+| `kestrel-bystander` | 86454 | 5 | **596** | bystanders' p99 in `withdraw`, `announce`, `reset` | **101**, 66, 75 ms | 100 ms |
+| | | | | in `join`, `reimport`, `noisy` | **104**, **127**, 75 ms | 100 ms |
+| `kestrel-kill` | 86455 | 2 | 397 | p99 around a death, and the leader's | 60, 80 ms | 100 ms |
+| `rpki` | 86455 | 2 | 433 | p99 of `one-roa`; bystanders' in `swing` | 33; 28 ms | 200; 100 ms |
+| | | | | bystanders' p99 in `writer-dies`, `writer-pauses` | 74, 274 ms | |
+| `kestrel-grow` | 86456 | 4 | 389 | p99 of `grow`, `shrink` | 52, 86 ms | 100 ms |
+
+- Three sites' `burst` is worse than in bc515307's single run (465 ms), although the host was quiet and the lab's relays kept up. The cause was not looked for.
+  a65dffbf has since changed how a link's credit follows its round trip, and was not timed.
+- `kestrel-upgrade` had the same program in both clusters, so it did not cross protocols.
+- Unsigned and in one site, `load` took 4.1 to 5.6 s. A plain `join` took 2.1 to 2.6 s, and missed its 2.5 s in `kestrel-upgrade` and `kestrel-worst`.
+  It took 2.9 s in three sites, and 4.6 s from `kestrel-bystander`'s aged table.
+- There was no time for `many-policies`, `services` and `kestrel --nodes 5`.
