@@ -127,3 +127,10 @@ It is not true that no slip loses a change: **a recovery on a node whose disk an
 To close that, the command would have to be told the survivors, as the model's is.
 
 **Not tried:** partitions, lost writes, more than five nodes, peers with sessions, systemd and the package, a user other than root, formats 1 to 3, going back to 0.1.0, and stolen keys.
+
+## The guard against images
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+A second cluster breaks every promise. As a guard against images, members call the addresses of the last 64 removed nodes once a second.
+A node listens for 2 s before it forms a cluster, and forms none for ten minutes after it has heard of a newer configuration in this way.

@@ -82,3 +82,14 @@ So it was with the bugs written straight into the decoder, the policy engine, th
 With 60 peers that each sent twelve endless loops at once, two of three nodes were at first taken out: one message between nodes held the routes of twenty peers, and import went through
 all of it in one step. Now every stage stops after a hang, and nobody is taken out. All 60 were quarantined after 1 s in parsing, 4 s in import, 6 s in best path and 15 s in export, where other
 peers' changes wait meanwhile.
+
+## The thresholds in full
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+The prefix goes to the best of the other paths, with no gap. A peer with more than 128 sets of attributes in the
+[quarantine](../docs/runbook.md#a-bug-was-contained), or more than three that did worse than panic, is quarantined as a whole. So is one on which only a
+standby's parser fails. If export fails for an update group whatever the route, that group's sessions end, and no route is blamed.
+A machine that is starved, stopped or swapping is not taken for a loop, and a route is blamed only if it is interrupted twice.
+An endless loop first holds up each node that meets it, for 0.2 to 0.5 s of its processor's time. A starved node may be taken out of service for that, and returns by itself.
+What an interrupted stage had allocated is lost. If that is over a sixteenth of a node's budget, and with its routes over half of their share, the node hands over as on SIGTERM and restarts. A node that cannot be spared, or whose files no longer let it start, serves on. Until it is back it counts as a failure, like any node that restarts.

@@ -56,3 +56,12 @@ and the next fault ([its one exception](simulator.md#what-settled-can-promise)).
 ## What is missing
 
 - If an old owner's last ACK was lost, a Linux peer restarts its timer at the backed-off value. An outage can so cost a sending peer twice its length.
+
+## When a cluster says that it is settled
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+`stratus show cluster` says how many more failures the cluster can take, and says `degraded` while a node or a copy is missing. A node that is
+[suspended](../docs/runbook.md#a-node-is-suspended) or out of service counts as dead, however briefly it failed. The number can be relied on whenever the JSON says `settled`: no node says so while the
+leader suspects any or a connection between two is missing, so a fault that is over by then costs nothing more. Suspicion begins within 60 ms of a missed heartbeat or hello. A link
+between two followers carries a hello every 80 ms, and no node can know of a more recent fault.

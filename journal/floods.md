@@ -74,3 +74,16 @@ No connection was policed in `takeover`, `narrow` or `slow-client`. With a hold 
 A SYN has nothing by which a forged one can be told from the real one, so every SYN must be answered, and beyond what a core answers the kernel
 drops them blindly. At 820,000 to 1,000,000 a second in its name a peer connected within 2 s in 3 tries of 10. A peer that is not `passive`
 is also dialled, and its SYN-ACK does not share the queue of SYNs: at 930,000 a second, 7 calls of 7 got through.
+
+## What is promised in detail
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+A flood that does not fill the link costs no other peer its session: not from strangers, from unused addresses of a range or in a peer's
+name, and not of ARP, neighbour discovery or ICMP. The kernel drops strangers, but for 100 SYNs a second, which are counted and logged.
+Packets of established connections have queues of their own, and so has the last ACK of a handshake. All others go from a door to another node at a limited rate, and those of
+strangers never. A peer whose name is on a flood of SYNs still connects, by a SYN cookie.
+
+**Beyond that,** a node answers some hundred thousand SYNs a second. In a larger flood, new connections need several tries. A flood on a session's own
+ports is told from that session's packets by its sequence numbers. One from somebody who can read those is policed together with them, and may cost that one session. With thousands of scattered peers, the kernel leaves some
+strangers for the worker to drop. A cookie can be guessed in 2^24 tries, against 2^32 for a handshake. It opens nothing while its peer has a session, but give peers that matter a `password` or `ttl_security`.

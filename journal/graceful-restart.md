@@ -52,3 +52,12 @@ started it again with half the routes. A client got 500,000 withdrawals and no a
 `backbone` does the same with BIRD and FRR while every node in turn is replaced by an empty one. In
 the simulator peers restart and refresh in the midst of all its faults; it requires that a kept route
 leaves no gap, that an unchanged restart sends others nothing, and that every copy purges.
+
+## Stale routes and the prefix limit
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+- Stale routes count towards `max_prefixes` until they go, and not from then on, also after a takeover. A peer that ends more routes than its limit faster than
+  we free them is slowed. If one burst leaves us with four times its limit and 4,096 more, it is closed. Once it has sent a marker,
+  we acknowledge only 4 KiB at a time, and two bytes for each prefix of its limit, so input that has waited makes no such burst.
+- Those that go together go in one step, so none of them takes the place of another.

@@ -36,3 +36,15 @@ node's memory peaked at 1.2 GiB, most of it while the text is parsed.
 
 Every change still sends the whole text three times to each node: to be checked, as the new text, and as the history
 of the next. A difference would make `peer disable` quick.
+
+## The limits in full
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+- A configuration may be tens of megabytes long. Routes keep flowing while it is sent to the nodes, but every change sends and
+  parses all of it: allow about a second for every 3 MB of prefix lists, or 10,000 AS-path terms. A change takes at least 36 times the text's size in memory, and about 10 KB for each term. At least eight times its size stay in use,
+  with some 2.5 KB for each AS-path term, and what that exceeds a sixteenth of the budget by is taken from the [share for routes](../docs/configuration.md#memory).
+  `diff`, `apply`, `rollback` and the commands below refuse a change for which some node has no room beside its routes: raise the budget first, in a change of its own. Only the way back from a trial is never refused.
+  `check` refuses a file that its own `budget_mib` has no room for. An idle node with 256 MiB has room for 6 MiB of prefix lists, or 20,000 AS-path terms as `bgpq4` writes them.
+  A node with an empty disk does not start from a file that its budget has no room to read, which takes at least 20 times its size.
+- Changes through one node take turns. While a configuration of over 4 MiB, as text and compiled, is on its way into the log, another through a different node is refused.

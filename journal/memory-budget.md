@@ -73,3 +73,48 @@ resident size of the largest node, in MiB, from single runs on a busy machine. I
 With a budget of 320 MiB, a flood of growth followed by endless refreshes took a node to between 338 and 360, although what we count stayed within its shares.
 A sampling heap profiler found only 239 MiB live at a resident size of 355. The rest was free pages, which belong to one thread each and which only that thread can give back.
 Above three quarters of the budget every worker now does so whenever the process grows, and the same attack reached 308. A node with room does none of this, so Kestrel's load does not pay for it.
+
+## The thresholds in full
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+Each node also holds the paths of about as many shards as it owns, so that it can take those over at once. They do not count towards that figure.
+If the share would be over seven sixteenths full with them, the node drops them and logs a warning, and `stratus_standby_shards` falls to 0. A takeover is then as safe, but slower.
+
+Nobody is closed while half of the share is free. Beyond that:
+
+- Attribute sets of more than 1 KB, counted after import policy, may take half of what other routes leave. Then the peers
+  that have most of them are closed.
+- A peer is closed if it goes on growing when it has added more than is left, counting from when the share was half full.
+  An eighth of what it had then does not count, nor does a return to what it was allowed before, while a sixteenth stays free.
+  That holds also if its session had ended meanwhile, and on a node that has started since.
+  If many small peers fill seven eighths of it, and have lately added a thirty-second between them, those that have added most are closed.
+  While a sixteenth stays free, they are not closed for returning to what they held below three quarters, and to the work that has come since,
+  nor to what they held below seven eighths before the share last fell under three quarters.
+- What peers have not read may take an eighth, and half of what ordinary routes then leave, if larger sets have not taken that. Then the slow readers with most of it are closed,
+  if slow readers hold an eighth of it between them. The two rules above do not count it.
+  A reader is slow if it has not taken in 2 s what it was sent. Time does not count while our link or gateway is down. Nor does it while
+  that peer is silent, as in an outage further off, unless the share is overdrawn by a 32nd of the budget.
+  While it is, and output takes over a quarter of it, first tables wait.
+
+"Most" is asked first of the groups, then of that group's `[[peer]]` entries, and then of the addresses in that entry.
+The peer gets a Cease for "out of resources" and is [held down](../docs/configuration.md#limits-of-a-peer), on whichever node its session is.
+
+A range is full sooner than its `max_sessions` says, and calls from its other addresses get no answer:
+
+- while the cluster has as many sessions as the share for routes can carry at 200 KiB for each of three copies. On three nodes that is 491
+  with 256 MiB and 3,000 with 1,024. Five nodes need 4,096 for 20,000, with one of them away. A range that has under a sixteenth of that number is not stopped;
+- while its addresses, the largest aside, have added more since the share was half full than is left of seven eighths. It may then have as
+  many addresses as it has had, so one that leaves can return, and the rest is kept for the routes of established sessions.
+
+A node keeps the old routes that its slow clients still hold, one table for each at most, so that it can later send them exactly what differs. No other peer is closed for that,
+and the rules above do not count it. These old routes may take what is left of those seven eighths, or a sixteenth of the share if that is more, but never more than
+96 MiB plus the size of the Loc-RIB. While a node is out or catching up, they may take all that routes leave, up to twice that limit. Beyond that:
+
+1. The node keeps only the prefixes of the oldest. When such a client reads on, it is sent each of them or its withdrawal, whether it needs that or not. Its table ends up right.
+   `stratus_needless_routes_total` counts these, and the log names the client.
+2. If withdrawn prefixes alone then take half of the memory that routes leave, the slow readers with the oldest routes are given up: each gets a Cease when it reads on, or else under `send_hold_time`.
+
+Clients that are behind without being slow readers keep their old routes even past the budget, by up to half of it. When the share is full, the replaced routes of the peer that has most of those go first,
+such as one that keeps changing very large attributes, and any client may be sent those prefixes needlessly.
+The routes of a peer that was closed for memory stay among those old routes for a while. So for five minutes after a range was closed, its peers are closed if they grow while old routes fill their room.

@@ -55,3 +55,11 @@ Graceful restart's timers were already counted down in the journal, in seconds. 
 | bytes beyond a gap | sent again by the peer, which may not free them on a SACK alone (RFC 2018 section 8) |
 | the MAC of a peer on the link | asked for at the first packet |
 | the three seconds that a closed session lingers | begin again; it has no routes by then |
+
+## The bounds
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+**Our timers move with the session,** and so does the path's MTU. No fault restarts the hold timer or the send hold timer. They stand
+still while we cannot hear the peer, and while its TCP backs off afterwards, but run out after two and a half times their length
+whatever happens. So a dead peer's routes go within three hold times even while nodes keep failing.

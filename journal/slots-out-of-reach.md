@@ -31,3 +31,20 @@ Declarations change the map's version, but not the one that `settled` goes by.
 
 With routes out of reach, every last path waits, also for prefixes that those sessions never had. They may have had one acknowledged
 after the cut, and nobody can know which.
+
+## What peers see
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+A session whose copies are all out of reach is given up
+after 10 s in which the majority has heard none of those that were taken out last.
+
+The cluster log says of each [slot](../docs/architecture.md#words) whether it has sessions and whether they have sent routes, before either is acknowledged.
+
+| those nodes hold all copies of | what the other peers see, until one of the nodes returns or 10 s have passed |
+| --- | --- |
+| no session | An ordinary failover. New sessions are accepted from any address. |
+| sessions that have sent no route | The same, but a peer whose address shares a slot with one of those cannot connect. |
+| a session that has sent a route | Its routes stay. Announcements and switches to backup paths go on, except in the shards that those nodes owned (3 in 16 of the prefixes, on 16 nodes), where nothing changes. No peer loses its last path to any prefix, since that session may have the next one. |
+
+A session counts as having sent a route for as long as it lasts, and the log follows its end within about a second.

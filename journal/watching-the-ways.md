@@ -64,3 +64,37 @@ Without probes, one of 30 seeds of the simulator lost a session, and with them n
 - Only one of a node's doors in each IP version is probed through the router.
 - Probes miss a flow that is lost before its door, and a door that the router has never reached. [Trials](bugs/bug-33-door-deaf-to-peers.md) were added for those.
 - At a0d331f, on a busy machine, `leader-deaf` held UPDATEs up for 4.4 s on seven nodes, where 3 s are allowed. No session ended.
+
+## The remedies in full
+
+The manual states only the outcomes. These are the rules behind them, as of ff4447b3.
+
+| fault | remedy | after |
+| --- | --- | --- |
+| A session's bytes go unacknowledged, whatever the reason | Its standbys send them in turn, in small segments at first, and so does a node with another gateway if they have none. Then every other node is tried. Doors carry its peer's packets over the nodes' own links. No other session is touched. | 0.6 s |
+| A path with a small MTU, and no ICMP | We find its size by probing. A peer whose large segments are lost is told to send smaller ones. | 0.6 s; 1 to 3 s |
+| What a door forwards does not reach one node | The door carries it over the nodes' own link. | 0.5 s, and 0.2 s for each node |
+| A node's port does not receive, or the router's packets miss its door | Its doors move, and its sessions' packets are carried to it. | 0.9 s |
+| Under `link`, a door does not get a peer's packets, though probes pass | It is tried on another node. | 3 s |
+| The router has never reached a door, and no peer has connected | The same. | 5 s |
+| Under `routed`, a rack does not get peers' packets, or only their small ones, though probes pass | It withdraws its routes on trial. | 3 s; for a lone peer after a futile trial, or at the last rack, [before its hold time ends](../docs/routed.md#ingress-failover) |
+| A node's port does not send, or its gateway answers another node but not this one | Its sessions and doors move. It still votes, is a standby and decides. | 0.9 s |
+| No carrier towards the peers, while another node has one | The same. | 0.1 s |
+| A stuck worker, on any of its threads, or a stuck forwarder | It is taken out of service. | 1.2 s |
+| A worker that lags behind the log | The same, but not for being the slowest of several slow nodes. | 2.1 s |
+| A cut link between two nodes | The end with the most faulty links is taken out. | 0.5 s |
+| Links between nodes that lose large packets | The same. It returns once full-sized probes pass. | 1.4 to 3 s |
+| Either fault, at a whole zone or between two zones | The nodes of one side are taken out together. | the same |
+| One dead connection between two nodes | It is made anew, at most once in 10 s. | 1 s |
+| A node that loses 5% of its packets | It is taken out, and returns once it has lost at most 1.5% for 5 s. | typically 3 s, or 7 s among three nodes |
+| A node whose round trips are 53 ms longer than the others' (a third of `dead_after_ms`) | It is taken out, and returns once they have been within 30 ms for 5 s. | 1 to 2 s |
+| The faulty links are the leader's | It steps down, and the next leader judges it like any other node. No node with faulty links leads while another can. | the same |
+
+- Only the nodes' own signed probes, and ARP for the gateway, move sessions. Once those show a fault, a node that no `on_link` peer answers, and that has no other peer to serve, counts as the worst off. A peer that falls silent can have a door tried on two other nodes in a minute, or [two racks withdraw on trial](../docs/routed.md#ingress-failover), which costs no other peer its session. No rack withdraws on trial while it is the last that announces. A rack that has lost one IP version can also be made to withdraw the other, while two other racks have no proven fault. It comes back when it is repaired, or when two peers are silent without it. Returns that follow each other take more peers, up to a majority.
+- Trouble that most nodes share takes no node out. If most have lost the peers altogether, their sessions move after 2 s to one that has not. If they have lost one IP version that has sessions, their doors do under `link`, and the others send for them.
+- Faulty links are never that, in whatever pattern and order, while a majority is connected each to each. The ends that go are chosen so that such a majority stays.
+- The holder of a last copy is given 10 s longer, and holds up no other session. If it stalls others, by its links or its worker, it is taken out like any node, and its sessions are kept for 20 s instead of 10.
+  If a connected majority includes it, the nodes at the far ends of its faulty links make way for it, as soon as their own sessions have other copies.
+- A node that keeps failing, or crashing, is damped: it must be healthy for 0.3 s before it gets its work back, and twice as long after each further failure, up to 20 s. It does not wait where sessions would end for that: a last copy waits for 1 s at most, and there is no wait for a new process while some session has only one copy, or for a node whose way to the peers is back while no other's works. If that last one is out of service, it needs 2 s of health.
+
+Among more than 5,000 peers some are always dead, which looks just the same. There a door or a rack is tried only while a thousandth of the cluster's peers are silent at one owner (fewer on over 15 nodes), or for a peer whose ACKs come and whose data does not.
