@@ -65,7 +65,7 @@ when the fix is taken out. Where a defect was only suspected, the last column gi
 | new | Sources that only churned were closed for growth, while another peer grew. | `best_paths_that_change_hands_while_another_peer_grows_are_nobodys_growth`; the probes `attacks` |
 | new | A burst of decisions for fifteen followers queued for longer than a leader may be silent. | `a_burst_for_fifteen_followers_on_a_narrow_link_makes_no_heartbeat_late` |
 | A7 | An eBGP peer could reset FRR clients with a next hop in 0.0.0.0/8 or 240.0.0.0/4, or an ONLY_TO_CUSTOMER of AS 0. | `a_next_hop_that_no_host_may_have_withdraws`, `rfc9234_only_to_customer` |
-| D3 | `diff` did not foresee that an import policy makes routes outgrow their memory, nor `drain` that the other nodes have no room. | the tests of `stratus/src/api/forecast.rs`; the probes `full-policy` and `full-drain` |
+| D3 | `diff` did not foresee that an import policy makes routes outgrow their memory, nor `drain` that the other nodes have no room. | the tests of `control/src/forecast.rs`; the probes `full-policy` and `full-drain` |
 | B5 | A blind flood could guess a cookie, and so replace a session that had graceful restart. | `a_cookie_opens_no_connection_while_its_peer_has_a_session`; the probe `caveat: a stranger guesses` |
 | D1 | If one node was silent, `cluster stop` sent no Cease to the peers of the node that was asked. | `the_survivors_go_on_and_are_then_stopped` in `scripts/tutorial.sh` |
 | D7 | A node that took over 3 s to parse a long configuration was not waited for. It then parsed it again on a routing thread, and was taken out as stuck. | `another_node_may_take_longer_over_a_question_than_a_thread_may` |

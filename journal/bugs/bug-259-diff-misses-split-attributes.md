@@ -6,7 +6,7 @@
 
 **The cause.** The forecast counted only the bytes that a policy adds, and not that one which edits by prefix can give each prefix a set of its own.
 
-**The fix.** If any import policy both tells prefixes apart and edits, every route is reckoned at its unshared size (`api/forecast.rs`).
+**The fix.** If any import policy both tells prefixes apart and edits, every route is reckoned at its unshared size (`control/src/forecast.rs`).
 
 **The test** is `it_is_foreseen_that_edits_by_prefix_split_the_attributes_that_routes_share`, and the case `diff_misses_split_attributes`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The history notes that the timer made the version in force. `config rollback` is then refused, and says why, unless it names a version.
 
-**Test.** `a_rollback_does_not_undo_the_one_that_the_timer_made` in `stratus/src/api/settings.rs`.
+**Test.** `a_rollback_does_not_undo_the_one_that_the_timer_made` in `control/src/revisions/tests.rs`.
 
 **Cost.** The history, which is JSON, has one more key.
 

@@ -14,9 +14,10 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use cluster::{ClusterId, DiskFile};
 use config::Config;
+use control::history::begin_history;
+use control::recovery::carry_on;
 use serde::Serialize;
 
-use crate::api::{begin_history, carry_on};
 use crate::disk::{self, DataDir};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,7 +47,10 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         let config = Config::load(file)?;
         crate::run::require_room(&config)
             .with_context(|| format!("{} is too long", file.display()))?;
-        anyhow::Ok(DiskFile::create(id, begin_history(node::settings(&config))))
+        anyhow::Ok(DiskFile::create(
+            id,
+            begin_history(node::settings(&config), rand::random()),
+        ))
     };
     let text =
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -124,7 +128,12 @@ fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow:
             .filter(|it| !named.contains(it))
             .cloned(),
     );
-    let (mut settings, version) = carry_on(old.settings(), old.version(), &without)?;
+    let (mut settings, version) = carry_on(
+        old.settings(),
+        old.version(),
+        &without,
+        crate::clock::history_entry,
+    )?;
     // Whatever `config show` prints, also after a rollback, can then be given to a node.
     if let Some(old) = old.cluster() {
         for text in [&mut settings.text, &mut settings.history] {
@@ -142,7 +151,7 @@ fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow:
             "{name} is running at {address}, and is not in the new cluster; stop it first"
         );
     }
-    Ok(old.successor(id, begin_history(settings), version))
+    Ok(old.successor(id, begin_history(settings, rand::random()), version))
 }
 
 /// The file may be a link, and may hold passwords, so its place, owner and mode stay.

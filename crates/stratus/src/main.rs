@@ -4,6 +4,7 @@
 
 mod api;
 mod cli;
+mod clock;
 mod create;
 mod disk;
 mod doctor;

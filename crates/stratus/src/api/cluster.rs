@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use cluster::{Change, Map, NodeId, Role};
+use cluster::{Change, Map, NodeId};
 use node::observe::{Share, Stats};
 
-use super::model::{Cluster, Force, KeptFile, Link, Node, Summary};
+use super::model::{Cluster, Force, KeptFile, Summary};
 use super::questions::{Poll, Question};
 use super::{Api, Failure, Reply, View, name_of};
 
@@ -33,7 +33,7 @@ pub(super) async fn ready(State(api): State<Api>) -> Result<&'static str, Failur
 }
 
 pub(super) async fn cluster(State(api): State<Api>) -> Reply<Cluster> {
-    Ok(Json(describe(&api.view().await?)))
+    Ok(Json(api.view().await?.describe()))
 }
 
 pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
@@ -51,7 +51,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         })
     });
     let all = || poll.answers.iter().map(|(_, (stats, _))| stats);
-    let mut cluster = describe(&view);
+    let mut cluster = view.describe();
     for node in &mut cluster.nodes {
         let id = NodeId::of(&node.name);
         let answer = poll.answers.iter().find(|(from, _)| *from == id);
@@ -64,7 +64,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         sessions: all().map(|stats| stats.sessions).sum(),
         prefixes: all().map(|stats| stats.prefixes).max().unwrap_or(0),
         paths: all().map(|stats| stats.paths).sum(),
-        rollback_in_s: running.time_left(&view.status).map(|left| left.as_secs()),
+        rollback_in_s: view.time_left(&running).map(|left| left.as_secs()),
         silent_nodes: unaccounted(&poll, map),
         quarantined_peers: view.map.quarantine.cases().count(),
         kept_files: kept_files.collect(),
@@ -86,82 +86,6 @@ fn unaccounted(poll: &Poll<(Stats, Option<Share>)>, map: &Map) -> Vec<String> {
     let nodes = BTreeSet::from_iter(map.nodes.keys().chain(owners));
     let names = nodes.into_iter().filter(is_off).map(|&it| name_of(map, it));
     Vec::from_iter(BTreeSet::from_iter(names))
-}
-
-pub(super) fn describe(view: &View) -> Cluster {
-    let (map, redundancy) = (&view.map, &view.status.redundancy);
-    let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
-    let with_plans = |&id: &NodeId| Node {
-        fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))
-            .map(|it| it.to_string()),
-        suspicion: (finding(id).zip(redundancy.unconfirmed.get(&id)))
-            .map(|(fault, why)| format!("{fault}, but {why}")),
-        link: (view.status.links.iter().find(|(from, _)| *from == id)).map(|(_, it)| Link {
-            loss_percent: it.loss * 100.0,
-            round_trip_ms: it.round_trip.as_secs_f64() * 1000.0,
-        }),
-        leaving: redundancy.leaving.contains(&id) && map.tenure(id).is_some(),
-        needed: redundancy.needed.get(&id).cloned(),
-        ..node(map, id)
-    };
-    let mut nodes: Vec<Node> = map.nodes.keys().map(with_plans).collect();
-    // So that n10 comes after n9.
-    nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-    Cluster {
-        id: view.status.cluster.to_string(),
-        leader: view.status.leader.map(|leader| name_of(map, leader)),
-        settled: view.status.settled,
-        duty: map.duty.name().to_owned(),
-        degraded: redundancy.degraded,
-        failures_tolerated: redundancy.failures_tolerated,
-        doubts: redundancy.doubts.clone(),
-        config_version: map.settings_version,
-        non_voters: (map.settings.nodes.iter().map(|it| it.name.clone()))
-            .filter(|it| map.tenure(NodeId::of(it)).is_some() && !view.status.voters.contains(it))
-            .collect(),
-        nodes,
-    }
-}
-
-pub(super) fn node(map: &Map, id: NodeId) -> Node {
-    let name = name_of(map, id);
-    let node = map.settings.nodes.iter().find(|node| node.name == name);
-    let standbys = map.slots.iter().flat_map(|slot| slot.copies().skip(1));
-    Node {
-        state: format!("{:?}", map.state(id)).to_lowercase(),
-        zone: node.and_then(|node| node.zone.clone()),
-        slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
-        standby_slots: standbys.filter(|&node| node == id).count(),
-        shards: map.shards.iter().filter(|shard| shard.owner == id).count(),
-        doors: map.doors.iter().filter(|&&holder| holder == id).count(),
-        fault: (map.nodes.get(&id)).and_then(|node| Some(node.fault?.to_string())),
-        suspicion: None,
-        remedy: remedy(map, id).map(str::to_owned),
-        link: None,
-        leaving: false,
-        needed: None,
-        stats: None,
-        name,
-    }
-}
-
-fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
-    map.nodes.get(&id)?.fault?;
-    let mut better = map
-        .in_service()
-        .filter(|&it| map.role(it) < map.role(id))
-        .peekable();
-    let is_in_vain = better.peek().is_some() && better.all(|it| map.nodes[&it].draining);
-    match map.role(id) {
-        Role::Full => None,
-        Role::NoDoors | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
-            Some("nothing has moved, as only drained nodes are better off; undrain one")
-        }
-        Role::NoDoors => Some("its doors have moved"),
-        Role::NoSessions => Some("its doors and sessions have moved"),
-        Role::Suspended => Some("it is suspended, and its work has moved"),
-        Role::OutOfService => Some("it is out of service"),
-    }
 }
 
 pub(super) async fn drain(
@@ -190,5 +114,5 @@ async fn change(api: &Api, change: Change, forced: bool) -> Reply<Cluster> {
     // The change is made, and this node has applied it, whatever has become of the majority since.
     let status = api.handle.status_after_election().await?;
     let map = status.map.clone().ok_or(cluster::Refusal::NoMajority)?;
-    Ok(Json(describe(&View { status, map })))
+    Ok(Json(View { status, map }.describe()))
 }

@@ -284,7 +284,7 @@ impl<'a> Visit<'a> {
     /// Adds what the nodes know from their heartbeats and probes.
     async fn look_at_the_cluster(&mut self) -> Result<(), Failure> {
         let view = self.api.view().await?;
-        let cluster = super::cluster::describe(&view);
+        let cluster = view.describe();
         for node in &cluster.nodes {
             let fault = node
                 .fault

@@ -12,16 +12,15 @@ use std::time::Duration;
 use axum::extract::{Query, State};
 use axum::response::Response;
 use cluster::{Map, NodeId};
+use control::events::{EventLog, Facts, Progress, Report, Stamp, Transfer, Versions};
 use futures_util::{StreamExt, future::join_all, stream};
-use node::observe::{Effect, RecentEvents, SlotLife};
+use node::observe::{Effect, RecentEvents};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::event_log::{EventLog, Progress, Report, Stamp, Transfer, Versions};
-use super::facts::Facts;
 use super::model::{Event, EventQuery};
 use super::questions::{DEAD_NODE_TIMEOUT, Poll, Question};
 use super::routes::{json_lines, streamed};
-use super::{Api, Failure, POLL_INTERVAL, lock, name_of, unix_time};
+use super::{Api, Failure, POLL_INTERVAL, lock, name_of, now, unix_time};
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
@@ -32,7 +31,6 @@ const COMPARE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a long copy waits for those before it, one of which may be from a node that has died.
 const LONG_COPY_TIMEOUT: Duration = DEAD_NODE_TIMEOUT.saturating_mul(3);
 
-#[derive(Default)]
 pub(super) struct Events {
     pub(super) log: EventLog,
     /// The last event that was taken from each thread.
@@ -44,6 +42,19 @@ pub(super) struct Events {
     long_copy: Arc<tokio::sync::Mutex<()>>,
     /// The others have been asked for all before this, on behalf of those who follow. It is locked while they are.
     gathered: Arc<tokio::sync::Mutex<Stamp>>,
+}
+
+impl Default for Events {
+    fn default() -> Events {
+        Events {
+            log: EventLog::new(rand::random(), unix_time(), now()),
+            taken: BTreeMap::new(),
+            others: BTreeMap::new(),
+            silent: Vec::new(),
+            long_copy: Arc::default(),
+            gathered: Arc::default(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -122,7 +133,7 @@ pub(super) async fn report(api: &Api, to: NodeId, has: Versions, is_urgent: bool
             other.copy_in_the_background(api, to);
         }
     }
-    log.report(&has)
+    log.report(&has, now())
 }
 
 pub(super) async fn watch(api: Api) {
@@ -135,7 +146,7 @@ pub(super) async fn watch(api: Api) {
                 true => format!("{me} is in touch with a majority"),
                 false => format!("{me} has lost touch with the majority"),
             };
-            let event = api.event(Instant::now(), None, text, Effect::None);
+            let event = api.event(now(), None, text, Effect::None);
             lock(&api.events).log.write([event]);
         }
         let Some(view) = view.filter(|it| it.status.leader == Some(api.me())) else {
@@ -144,29 +155,13 @@ pub(super) async fn watch(api: Api) {
         let has_news = {
             let log = &lock(&api.events).log;
             let told = log.facts();
-            told.as_deref() != Some(&Facts::of(&view, told.as_deref()))
-                || lost_sessions(log, &view.map).next().is_some()
+            told.as_deref() != Some(&Facts::of(&view.status, &view.map, told.as_deref()))
+                || log.lost_sessions(&view.map).next().is_some()
         };
         if has_news {
             _ = api.tell_news(&view.map).await;
         }
     }
-}
-
-/// Those that began in another life of their slot, each with why it ended.
-fn lost_sessions(
-    log: &EventLog,
-    map: &Map,
-) -> impl Iterator<Item = ((IpAddr, SlotLife), &'static str)> {
-    log.open_sessions().filter_map(|(peer, then)| {
-        let now = SlotLife::of(peer, map)?;
-        let reason = match now.generation == then.generation {
-            _ if !map.duty.speaks() => "it was handed over",
-            true => "all its copies were lost",
-            false => "the cluster started afresh",
-        };
-        (now != then).then_some(((peer, then), reason))
-    })
 }
 
 impl Api {
@@ -176,13 +171,13 @@ impl Api {
 
     fn event(
         &self,
-        at: Instant,
+        at: std::time::Instant,
         peer: Option<IpAddr>,
         text: String,
         effect: Effect,
-    ) -> (Instant, Event, Effect) {
+    ) -> (std::time::Instant, Event, Effect) {
         let event = Event {
-            time_ms: unix_time().saturating_sub(at.elapsed()).as_millis() as u64,
+            time_ms: unix_time().saturating_sub(now() - at).as_millis() as u64,
             node: self.handle.name.to_string(),
             peer,
             text,
@@ -192,7 +187,7 @@ impl Api {
 
     /// Goes on from where any leader has got to.
     async fn tell_news(&self, map: &Map) -> Result<(), Failure> {
-        let noticed = Instant::now();
+        let noticed = now();
         self.catch_up_on_events(map).await?;
         // A session that began later than the map would look lost in it.
         let open = BTreeSet::from_iter(lock(&self.events).log.open_sessions());
@@ -203,12 +198,14 @@ impl Api {
         let count = {
             let log = &mut lock(&self.events).log;
             let told = log.facts();
-            let facts = Facts::of(&view, told.as_deref());
+            let facts = Facts::of(&view.status, &view.map, told.as_deref());
             let news = told.iter().flat_map(|told| facts.news_since(told));
             log.write(news.map(|text| self.event(noticed, None, text, Effect::None)));
-            log.write_facts(facts);
-            let lost =
-                Vec::from_iter(lost_sessions(log, &view.map).filter(|it| open.contains(&it.0)));
+            log.write_facts(facts, now());
+            let lost = Vec::from_iter(
+                log.lost_sessions(&view.map)
+                    .filter(|it| open.contains(&it.0)),
+            );
             for &(session @ (peer, _), reason) in &lost {
                 let text = match view.map.duty.speaks() {
                     true => {
@@ -217,8 +214,8 @@ impl Api {
                     }
                     false => "session handed over to another cluster".to_owned(),
                 };
-                let (_, event, _) = self.event(Instant::now(), Some(peer), text, Effect::None);
-                log.write_loss(session, event, reason);
+                let (_, event, _) = self.event(now(), Some(peer), text, Effect::None);
+                log.write_loss(session, event, reason, now());
             }
             log.trim();
             lost.len() as u64 * u64::from(view.map.duty.speaks())
@@ -241,7 +238,7 @@ impl Api {
             let known = (events.len() as u64).saturating_sub(last.saturating_sub(*taken));
             *taken = last.max(*taken);
             let events = events.into_iter().skip(known as usize);
-            log.write(events.map(|it| self.event(it.at.into(), Some(it.peer), it.text, it.effect)));
+            log.write(events.map(|it| self.event(it.at, Some(it.peer), it.text, it.effect)));
         };
         join_all((0..self.handle.workers.len()).map(take)).await;
     }
@@ -287,7 +284,7 @@ impl Api {
         let Events { log, others, .. } = &mut *lock(&self.events);
         let other = others.entry(node).or_default();
         other.silent_since = (report.is_none()).then(|| other.silent_since.unwrap_or(asked_at));
-        let progress = log.receive(transfer, report?);
+        let progress = log.receive(transfer, report?, now());
         if let Progress::Whole(had) = &progress {
             other.had = Some((had.clone(), Instant::now()));
         }
@@ -296,7 +293,7 @@ impl Api {
 
     /// A line for one reader, which is no part of the log.
     fn remark(&self, text: String) -> Event {
-        self.event(Instant::now(), None, text, Effect::None).1
+        self.event(now(), None, text, Effect::None).1
     }
 
     fn warn_of(&self, silent: &str) -> Event {

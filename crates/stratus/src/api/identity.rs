@@ -4,68 +4,11 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::ensure;
-use cluster::{ClusterId, RETRY_AFTER, Settings};
+use cluster::{ClusterId, RETRY_AFTER};
 use config::{Config, OwnFile};
 use tracing::warn;
 
-use super::history::{History, confirmed_text, former_nodes};
-use super::{Api, Failure, unix_time};
-
-/// The saved configuration and version with which a new cluster goes on `without` some nodes.
-pub(crate) fn carry_on(
-    saved: &Settings,
-    mut version: u64,
-    without: &[String],
-) -> anyhow::Result<(Settings, u64)> {
-    let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
-    let mut change = |old: &Config, new: &Config, comment: String, is_rollback: bool| {
-        let history = History::decode(&settings.history);
-        let mut history = history.after(version, old.text(), unix_time().as_secs(), comment);
-        history.note_nodes(old, new);
-        history.is_rollback = is_rollback;
-        settings = Settings {
-            history: history.encode(),
-            ..node::settings_after(&settings, old, new)
-        };
-        version += 1;
-    };
-    // An earlier run of the command may have removed them, or a change that they did not live to see.
-    let former = former_nodes(saved);
-    let is_gone =
-        |name: &&String| config.node(name).is_none() && former.iter().any(|it| it.0 == **name);
-    let without = Vec::from_iter(without.iter().filter(|it| !is_gone(it)).map(String::as_str));
-    if !without.is_empty() {
-        // Its rollback would otherwise bring the nodes back.
-        if History::decode(&saved.history).confirm_within_s.is_some() {
-            let before = Config::parse(&confirmed_text(saved))?;
-            change(
-                &config,
-                &before,
-                "not confirmed before a recovery, so rolled back".into(),
-                true,
-            );
-            config = before;
-        }
-        let mut rest = config.clone();
-        for name in &without {
-            let names = || Vec::from_iter(config.nodes.iter().map(|it| &*it.name)).join(", ");
-            ensure!(
-                config.node(name).is_some(),
-                "the saved configuration has no node {name}, only {}",
-                names()
-            );
-            rest = rest.without_node(name)?;
-        }
-        change(
-            &config,
-            &rest,
-            format!("went on without {}", without.join(", ")),
-            false,
-        );
-    }
-    Ok((settings, version))
-}
+use super::{Api, Failure};
 
 /// The file may be given to a node next, which would then leave the cluster, or could be a cluster by itself.
 pub(super) fn require_fitting(new: &Config, own: ClusterId) -> Result<(), Failure> {

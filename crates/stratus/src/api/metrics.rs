@@ -117,7 +117,7 @@ fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
     let connected = peers.iter().filter(|peer| peer.session.is_some());
     let slots = connected.filter_map(|peer| map.slot(cluster::slot_of(peer.address)));
     let short = slots.filter(|slot| 1 + slot.standbys.len() < wanted).count();
-    let share = super::cluster::node(map, me);
+    let share = control::nodes::node(map, me);
     text.table(&[
         ("config_version", map.settings_version, "The version of the configuration in force"),
         ("nodes_configured", map.settings.nodes.len() as u64, "Nodes in the configuration"),

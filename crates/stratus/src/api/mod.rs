@@ -13,13 +13,9 @@ mod cluster;
 mod consequences;
 mod counts;
 mod doctor;
-mod event_log;
 mod events;
 mod explain;
-mod facts;
 mod fates;
-mod forecast;
-mod history;
 mod identity;
 mod lags;
 mod last_resort;
@@ -49,9 +45,9 @@ mod unread;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use ::cluster::{Map, NodeId, Refusal, Status};
+use ::cluster::{Map, Refusal, Status};
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -61,15 +57,14 @@ use tokio::time::Instant;
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use audit::{AUTHOR, Action};
 pub(crate) use doctor::Diagnosis;
-pub(crate) use forecast::why_too_large;
-pub(crate) use history::begin_history;
-pub(crate) use history::{former_nodes, taken_over};
-pub(crate) use identity::carry_on;
 pub(crate) use reach::LONGEST_CHANGE;
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
 
+use crate::clock::unix_time;
 use crate::handle::{Handle, NoAnswer};
 use crate::threads::admin::Question;
+use control::nodes::name_of;
+use control::revisions::Refused;
 
 /// How often the API and the command line look again at whatever they wait for, or watch.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -86,7 +81,7 @@ struct Api {
     file: Arc<Path>,
     /// When the last [view](Self::view) was asked for that was given.
     proved_at: Arc<Mutex<Option<Instant>>>,
-    running: Arc<Mutex<Option<Arc<settings::Running>>>>,
+    running: Arc<Mutex<Option<Arc<control::Running>>>>,
     events: Arc<Mutex<events::Events>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
@@ -104,6 +99,17 @@ struct Api {
 struct View {
     status: Status,
     map: Arc<Map>,
+}
+
+impl View {
+    /// Until `running` is rolled back, if it awaits confirmation.
+    fn time_left(&self, running: &control::Running) -> Option<Duration> {
+        running.time_left(self.status.settings_age, unix_time(), now())
+    }
+
+    fn describe(&self) -> model::Cluster {
+        control::nodes::describe(&self.status, &self.map)
+    }
 }
 
 /// Serves HTTP, answers other nodes, and keeps watch for events and overdue confirmations.
@@ -247,17 +253,13 @@ fn why_out_of_touch(me: &str, status: &Status) -> String {
     }
 }
 
-fn name_of(map: &Map, node: NodeId) -> String {
-    let known = map.nodes.get(&node).map(|node| node.name.clone());
-    known.unwrap_or_else(|| format!("{node:?}"))
-}
-
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+/// By the runtime's clock, which tests can pause.
+fn now() -> std::time::Instant {
+    Instant::now().into_std()
 }
 
 /// An answer other than 200.
@@ -305,6 +307,15 @@ impl From<NoAnswer> for Failure {
 impl From<config::Error> for Failure {
     fn from(error: config::Error) -> Failure {
         Failure::invalid(error.to_string())
+    }
+}
+
+impl From<Refused> for Failure {
+    fn from(refused: Refused) -> Failure {
+        match refused {
+            Refused::Conflict(why) => Failure::conflict(why),
+            Refused::NoSuchVersion => Failure::not_found(refused.to_string()),
+        }
     }
 }
 

@@ -7,9 +7,14 @@ mod counts;
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use node::observe::{HoldDownInfo, SessionInfo, Stats};
+use node::observe::{HoldDownInfo, SessionInfo};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+pub(crate) use control::events::Event;
+pub(crate) use control::history::Revision;
+pub(crate) use control::nodes::{Cluster, Node, tolerance};
+pub(crate) use control::revisions::{Confirmation, Proposal, Source};
 
 pub(crate) use self::{answers::*, bmp::*, counts::*};
 
@@ -17,83 +22,6 @@ pub(crate) use self::{answers::*, bmp::*, counts::*};
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Problem {
     pub(crate) error: String,
-}
-
-/// Who is in service, and who holds what.
-#[derive(Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Cluster {
-    /// What every node's file has as `cluster.id`.
-    #[serde(default)]
-    pub(crate) id: String,
-    pub(crate) leader: Option<String>,
-    /// No move or copy is pending. That is also so when a node is missing, and there is no more to do.
-    pub(crate) settled: bool,
-    /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
-    #[serde(default)]
-    pub(crate) duty: String,
-    /// A configured node is out of service, or some sessions lack a standby.
-    pub(crate) degraded: bool,
-    /// How many more nodes, whichever they are, may fail at once with no session lost.
-    pub(crate) failures_tolerated: usize,
-    /// What is not known about the paths to the peers. Meanwhile no node may go unforced.
-    #[serde(default)]
-    pub(crate) doubts: Vec<String>,
-    pub(crate) config_version: u64,
-    /// Added nodes that are in service, but count towards no majority yet.
-    #[serde(default)]
-    pub(crate) non_voters: Vec<String>,
-    pub(crate) nodes: Vec<Node>,
-}
-
-/// `failures_tolerated`, in words.
-pub(crate) fn tolerance(failures: usize) -> String {
-    match failures {
-        0 => "can take no more failures".to_owned(),
-        1 => "can take 1 more failure".to_owned(),
-        _ => format!("can take {failures} more failures at once"),
-    }
-}
-
-/// One node's share of the work.
-#[derive(Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Node {
-    pub(crate) name: String,
-    /// "up", "down", "joining", "draining" or "drained".
-    pub(crate) state: String,
-    /// Why it is down, or why it is up but has lost its doors or its sessions.
-    pub(crate) fault: Option<String>,
-    /// In place of `fault`: what speaks against it, and why that proves nothing.
-    pub(crate) suspicion: Option<String>,
-    /// What the cluster has done about either.
-    pub(crate) remedy: Option<String>,
-    /// Its link to the node that answers, unless it is that node or is not heard.
-    pub(crate) link: Option<Link>,
-    /// It has been told to stop, and does so as soon as the others can do without it.
-    pub(crate) leaving: bool,
-    /// Why they cannot, if that is so.
-    pub(crate) needed: Option<String>,
-    pub(crate) zone: Option<String>,
-    /// The groups of peers whose sessions it owns.
-    pub(crate) slots: usize,
-    /// Those for which it is a standby, ready to take them over (NSR). A node that is down may be one
-    /// still, if it has one of the last copies.
-    pub(crate) standby_slots: usize,
-    /// The groups of prefixes for which it runs the decision process.
-    pub(crate) shards: usize,
-    /// The VIPs or ECMP next hops for which it answers ARP and neighbour discovery.
-    pub(crate) doors: usize,
-    /// Only in a summary, and only if the node answered.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) stats: Option<Stats>,
-}
-
-/// What the heartbeats from another node show of the link.
-#[derive(Clone, Copy, Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Link {
-    /// Of the last 128. Several in a row count as one.
-    pub(crate) loss_percent: f64,
-    /// The shortest of the last second or two.
-    pub(crate) round_trip_ms: f64,
 }
 
 /// Whether to go ahead with something that is otherwise refused.
@@ -405,17 +333,6 @@ pub(crate) struct Candidate {
     pub(crate) route: Route,
 }
 
-/// Something that happened.
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Event {
-    /// Milliseconds since 1970, by the clock of `node`.
-    pub(crate) time_ms: u64,
-    /// The node that saw it.
-    pub(crate) node: String,
-    pub(crate) peer: Option<IpAddr>,
-    pub(crate) text: String,
-}
-
 /// Which events to list.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -436,27 +353,6 @@ pub(crate) struct ShutdownMessage {
     pub(crate) message: String,
 }
 
-/// A version of the configuration.
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Revision {
-    pub(crate) version: u64,
-    /// Names this very change, also if a restore has its version used again.
-    #[serde(default)]
-    pub(crate) revision: String,
-    /// Seconds since 1970. The file that the cluster started from has none.
-    pub(crate) time_s: Option<u64>,
-    pub(crate) comment: String,
-    /// Who made it, unless the cluster did.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) by: Option<String>,
-    /// A rollback made it, or it only repeats such a version.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_rollback: bool,
-    /// Tells this cluster's versions from another's. It outlasts a restore.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) history_id: Option<u32>,
-}
-
 /// A version of the configuration, with passwords hidden.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct ConfigText {
@@ -470,61 +366,6 @@ pub(crate) struct ConfigText {
 pub(crate) struct ConfigQuery {
     /// Default: the one in force.
     pub(crate) version: Option<u64>,
-}
-
-/// A change of configuration.
-#[derive(Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Proposal {
-    pub(crate) source: Source,
-    /// Only say what would change.
-    #[serde(default)]
-    pub(crate) dry_run: bool,
-    /// Refuse the change if the configuration has changed since this version. Default: 1.
-    pub(crate) if_version: Option<u64>,
-    /// Likewise for a `revision`, which is exact. It takes the place of `if_version`.
-    pub(crate) if_revision: Option<String>,
-    /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) if_time_s: Option<u64>,
-    /// Overwrite whatever has changed since, and unless `allow_loss_percent` is given, whatever routes that loses.
-    #[serde(default)]
-    pub(crate) force: bool,
-    /// Roll the change back unless it is confirmed within so many seconds.
-    pub(crate) confirm_within_s: Option<u64>,
-    /// Refuse a text with which the table or any peer would lose a greater share of its prefixes, and more
-    /// than ten. Default: 10, or with `force` 100. With 100 it is not tried on the routes.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) allow_loss_percent: Option<u8>,
-    /// Allow the change to take nodes out of the cluster.
-    #[serde(default)]
-    pub(crate) remove_nodes: bool,
-    /// All nodes that do not run will be started at the same moment.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) start_together: bool,
-    /// For the history.
-    pub(crate) comment: Option<String>,
-}
-
-/// Which change is confirmed.
-#[derive(Serialize, Deserialize, JsonSchema)]
-pub(crate) struct Confirmation {
-    /// The version on trial. Without it, the request is refused with that version's number.
-    pub(crate) if_version: Option<u64>,
-    /// Or its `revision`, which is exact.
-    pub(crate) if_revision: Option<String>,
-    /// The `time_s` that came with that version.
-    pub(crate) if_time_s: Option<u64>,
-}
-
-/// Where a new configuration comes from.
-#[derive(Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum Source {
-    /// TOML that names no other file.
-    Text(String),
-    /// A version in the history, or null for the one before the last change.
-    Version(Option<u64>),
 }
 
 /// What a change did, or would do.

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use config::Config;
+use control::resets::tightened;
 use node::observe::PeerInfo;
 use rib::SHARDS;
 use rib::inspect::{Counts, Findings, Kind, Preview};
 use tokio::time::Instant;
 
-use super::consequences::tightened;
 use super::model::{Effect, Effects, Example, PeerEffect};
 use super::questions::Question;
 use super::reading::aside;

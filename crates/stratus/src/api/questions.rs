@@ -11,14 +11,15 @@ use bgp::Key;
 use bytes::Bytes;
 use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
+use control::events::Versions;
+use control::resets::Holdings;
 use futures_util::future::join_all;
 use node::Worker;
-use node::observe::{KeyRoom, RawRoute, Received, Selection, Share, Stats};
+use node::observe::{KeyRoom, RawRoute, Selection, Share, Stats};
 use rib::Source;
 use rib::inspect::Window;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::event_log::Versions;
 use super::tables::Sessions;
 use super::{Api, Failure, lock, name_of};
 use crate::handle::{Handle, NoAnswer};
@@ -33,9 +34,6 @@ const PARSED_BYTES_PER_S: usize = 512 << 10;
 
 /// A path as its peer sent it, with its id.
 pub(super) type Offer = (Source, u32, RawRoute);
-
-/// A node's figures, and the routes of the sessions that it owns.
-pub(super) type Holdings = (Stats, Vec<(IpAddr, Received)>);
 
 /// New kinds go at the end, so that nodes of different releases still understand each other.
 #[derive(Serialize, Deserialize)]

@@ -8,11 +8,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use config::{Config, Footprint};
+use control::forecast::{SMALL_CHANGE_BYTES, room_for_a_change, why_too_large};
 use node::Threads;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use super::forecast::{SMALL_CHANGE_BYTES, room_for_a_change, why_too_large};
 use super::questions::Question;
 use super::{Api, Failure, POLL_INTERVAL, name_of};
 use crate::handle::NoAnswer;

@@ -7,11 +7,11 @@
 use axum::extract::{Query, State};
 use axum::response::Response;
 use bytes::Bytes;
+use control::Running;
 use futures_util::{StreamExt, stream};
 
 use super::model::ConfigQuery;
 use super::routes::streamed;
-use super::settings::Running;
 use super::unread::PIECE_BYTES;
 use super::{Api, Failure, lock};
 

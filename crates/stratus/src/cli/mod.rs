@@ -228,7 +228,9 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
             let config = Config::load(&file)?;
             let idle = |budget_bytes| (node::room_for_a_change(budget_bytes, 0), budget_bytes);
             let room = config.memory_budget_bytes.map(idle);
-            if let Some(why) = room.and_then(|it| crate::api::why_too_large(config.footprint, it)) {
+            if let Some(why) =
+                room.and_then(|it| control::forecast::why_too_large(config.footprint, it))
+            {
                 anyhow::bail!("{}: {why}", file.display());
             }
             let (nodes, peers) = (config.nodes.len(), config.peers().count());

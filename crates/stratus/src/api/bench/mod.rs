@@ -5,7 +5,7 @@ mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ::cluster::{Lane, Member, Output, Ticket};
+use ::cluster::{Lane, Member, NodeId, Output, Ticket};
 use bytes::Bytes;
 use node::Worker;
 use tokio::sync::oneshot;

@@ -396,7 +396,7 @@ async fn a_follower_is_told_of_events_that_it_did_not_read_in_time() {
     for (count, has_missed) in [(8000, false), (9000, true), (1, false)] {
         let event = json!({"time_ms": 0, "node": "n0", "peer": PEER, "text": "flap"});
         let event = |_| {
-            let (now, effect) = (tokio::time::Instant::now(), node::observe::Effect::None);
+            let (now, effect) = (now(), node::observe::Effect::None);
             (now, from_value(event.clone()).unwrap(), effect)
         };
         lock(&bench.api(0).events).log.write((0..count).map(event));

@@ -19,7 +19,13 @@ async fn a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_dra
         (0..5).for_each(|n| bench.kill(n));
         let old = DiskFile::decode(bench.machines[0].disk.as_ref().unwrap()).unwrap();
         let gone = Vec::from_iter((left..5).map(|n| format!("n{n}")));
-        let (settings, version) = carry_on(old.settings(), old.version(), &gone).unwrap();
+        let (settings, version) = control::recovery::carry_on(
+            old.settings(),
+            old.version(),
+            &gone,
+            crate::clock::history_entry,
+        )
+        .unwrap();
         bench.machines[0].disk = Some(old.successor(ClusterId(2), settings, version).to_bytes());
         let own = config::with_identity(&file(5), ClusterId(2), left == 1).unwrap();
         for _ in 0..2 {

@@ -33,7 +33,10 @@ impl Service {
         if !matches!(map.duty, Duty::Following(attempt, _) if attempt == self.attempt) {
             return Err(failed("another upgrade has begun"));
         }
-        let settings = crate::api::taken_over(&map.settings, map.settings_version, &theirs);
+        let entry =
+            crate::clock::history_entry(format!("taken over by release {}", crate::VERSION));
+        let settings =
+            control::history::taken_over(&map.settings, map.settings_version, &theirs, entry);
         let settings = settings.map_err(|error| refused(format!("{error:#}")))?;
         submit(
             &self.handle,

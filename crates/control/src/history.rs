@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use cluster::Settings;
 use config::Config;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-
-use super::model::Revision;
 
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
@@ -19,21 +18,69 @@ const KEPT_BYTES: usize = 4 << 20;
 /// Enough for the largest cluster to be replaced four times.
 const KEPT_FORMER_NODES: usize = 64;
 
+/// A version of the configuration.
+#[allow(missing_docs)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+pub struct Revision {
+    pub version: u64,
+    /// Names this very change, also if a restore has its version used again.
+    #[serde(default)]
+    pub revision: String,
+    /// Seconds since 1970. The file that the cluster started from has none.
+    pub time_s: Option<u64>,
+    pub comment: String,
+    /// Who made it, unless the cluster did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
+    /// A rollback made it, or it only repeats such a version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rollback: bool,
+    /// Tells this cluster's versions from another's. It outlasts a restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_id: Option<u32>,
+}
+
+/// What the caller supplies for a new revision.
+pub struct Entry {
+    /// Seconds since 1970.
+    pub time_s: u64,
+    /// Why the change is made.
+    pub comment: String,
+    /// Two random numbers: one for the revision, and one for the history's id if it has none.
+    pub random: [u32; 2],
+}
+
+impl Entry {
+    fn revision(&self, version: u64) -> String {
+        format!("{version}-{:08x}", self.random[0])
+    }
+
+    #[cfg(test)]
+    pub(crate) fn at(time_s: u64) -> Entry {
+        Entry {
+            time_s,
+            comment: String::new(),
+            random: [time_s as u32; 2],
+        }
+    }
+}
+
 /// It is kept as JSON, so that a later release can add to it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(super) struct History {
+pub struct History {
     /// When the configuration in force was applied, and why.
-    pub(super) time_s: Option<u64>,
+    pub time_s: Option<u64>,
     comment: String,
     /// Who applied it, unless the cluster did.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) by: Option<String>,
+    pub by: Option<String>,
     /// The configuration in force must be confirmed within so many seconds.
-    pub(super) confirm_within_s: Option<u64>,
+    pub confirm_within_s: Option<u64>,
     /// The configuration in force is back because its successor was not confirmed.
-    pub(super) has_timed_out: bool,
-    pub(super) is_rollback: bool,
+    pub has_timed_out: bool,
+    /// A rollback made the configuration in force.
+    pub is_rollback: bool,
     /// Tells this cluster's versions from another's. It outlasts a restore.
     id: Option<u32>,
     /// Drawn for each change, as a restore or a loss of power has its number used again.
@@ -52,7 +99,7 @@ pub(super) struct History {
 
 impl History {
     /// The file that a cluster starts from has an empty history.
-    pub(super) fn decode(text: &str) -> History {
+    pub fn decode(text: &str) -> History {
         let mut this = serde_json::from_str(text).unwrap_or_else(|_| History {
             comment: "the file that the cluster started from".to_owned(),
             ..History::default()
@@ -70,7 +117,8 @@ impl History {
         this
     }
 
-    pub(super) fn encode(mut self) -> String {
+    /// The text that the log and the disks hold.
+    pub fn encode(mut self) -> String {
         let repeats = (0..).zip(&self.earlier).filter(|(_, it)| it.1.is_empty());
         self.repeats = Vec::from_iter(repeats.map(|(at, it)| (at, it.0.clone())));
         self.earlier.retain(|(_, text)| !text.is_empty());
@@ -78,7 +126,7 @@ impl History {
     }
 
     /// The history once `text`, now in force as `version`, has been replaced.
-    pub(super) fn after(&self, version: u64, text: &str, time_s: u64, comment: String) -> History {
+    pub fn after(&self, version: u64, text: &str, entry: Entry) -> History {
         let mut earlier = VecDeque::from([(self.current(version), text.to_owned())]);
         let mut bytes = text.len();
         let older = self.earlier.iter().take(KEPT_VERSIONS - 1);
@@ -88,14 +136,14 @@ impl History {
         });
         earlier.extend(fitting.cloned());
         History {
-            time_s: Some(time_s),
-            comment,
+            revision: Some(entry.revision(version + 1)),
+            time_s: Some(entry.time_s),
+            comment: entry.comment,
             by: None,
             confirm_within_s: None,
             has_timed_out: false,
             is_rollback: false,
-            id: Some(self.id(version).unwrap_or_else(rand::random)),
-            revision: Some(format!("{}-{:08x}", version + 1, rand::random::<u32>())),
+            id: Some(self.id(version).unwrap_or(entry.random[1])),
             earlier,
             repeats: Vec::new(),
             former: self.former.clone(),
@@ -104,8 +152,8 @@ impl History {
     }
 
     /// The same for a version that keeps the text, as a confirmation does. It takes no room from the way back.
-    pub(super) fn after_repeat(&self, version: u64, time_s: u64, comment: String) -> History {
-        let mut history = self.after(version, "", time_s, comment);
+    pub fn after_repeat(&self, version: u64, entry: Entry) -> History {
+        let mut history = self.after(version, "", entry);
         history.is_rollback = self.is_rollback;
         history.earlier.truncate(1);
         (history.earlier).extend(self.earlier.iter().take(KEPT_VERSIONS - 1).cloned());
@@ -113,7 +161,7 @@ impl History {
     }
 
     /// Notes the nodes that a change removes or moves, or brings back. A name that is used again elsewhere leaves its old machine behind.
-    pub(super) fn note_nodes(&mut self, old: &Config, new: &Config) {
+    pub fn note_nodes(&mut self, old: &Config, new: &Config) {
         let before = old.nodes.iter().map(|it| (it.name.clone(), it.address));
         self.former.splice(..0, before);
         let present = new.nodes.iter().map(|it| (it.name.clone(), it.address));
@@ -131,7 +179,7 @@ impl History {
     }
 
     /// How long ago the configuration in force was applied, by the time of day, of which whole seconds are kept.
-    pub(super) fn age(&self, unix_time: Duration) -> Duration {
+    pub fn age(&self, unix_time: Duration) -> Duration {
         let applied = self
             .time_s
             .map(|it| Duration::from_secs(it.saturating_add(1)));
@@ -143,7 +191,8 @@ impl History {
         (self.id).or_else(|| Some((self.time_s? ^ (version << 24)) as u32))
     }
 
-    pub(super) fn current(&self, version: u64) -> Revision {
+    /// The revision in force, which has `version`.
+    pub fn current(&self, version: u64) -> Revision {
         Revision {
             version,
             revision: (self.revision.clone()).unwrap_or(undrawn_revision(version, self.time_s)),
@@ -156,7 +205,7 @@ impl History {
     }
 
     /// The newest first, beginning with the one in force.
-    pub(super) fn revisions(&self, version: u64) -> Vec<Revision> {
+    pub fn revisions(&self, version: u64) -> Vec<Revision> {
         let earlier = self.earlier.iter().map(|(revision, _)| revision.clone());
         std::iter::once(self.current(version))
             .chain(earlier)
@@ -173,14 +222,14 @@ impl History {
     }
 
     /// The text of an earlier version.
-    pub(super) fn text<'a>(&'a self, version: u64, in_force: &'a str) -> Option<&'a str> {
+    pub fn text<'a>(&'a self, version: u64, in_force: &'a str) -> Option<&'a str> {
         self.texts(in_force)
             .find_map(|(own, text)| (own == version).then_some(text))
     }
 
     /// The version that undoes the last change. A confirmation is a version but no change, so this
     /// looks past those that have the text `in_force`.
-    pub(super) fn before_last_change(&self, in_force: &str) -> Option<u64> {
+    pub fn before_last_change(&self, in_force: &str) -> Option<u64> {
         let pending = self.confirm_within_s.is_some();
         self.texts(in_force)
             .find_map(|(version, text)| (pending || text != in_force).then_some(version))
@@ -188,20 +237,21 @@ impl History {
 }
 
 /// Gives a first version its history's id, so that a restore from before any change is still the same history.
-pub(crate) fn begin_history(mut settings: Settings) -> Settings {
+pub fn begin_history(mut settings: Settings, random_id: u32) -> Settings {
     if settings.history.is_empty() {
         let mut history = History::decode("");
-        history.id = Some(rand::random());
+        history.id = Some(random_id);
         settings.history = history.encode();
     }
     settings
 }
 
 /// Another cluster's configuration and history, with the nodes of our `own`, which has `version`. A rollback so keeps those.
-pub(crate) fn taken_over(
+pub fn taken_over(
     own: &Settings,
     version: u64,
     theirs: &handover::Configuration,
+    entry: Entry,
 ) -> anyhow::Result<Settings> {
     use anyhow::Context;
     let history = History::decode(&theirs.history);
@@ -216,9 +266,9 @@ pub(crate) fn taken_over(
     };
     let config = Config::parse(&with_our_nodes(&theirs.text)?)
         .context("it cannot read the configuration in force")?;
-    let comment = format!("taken over by release {}", crate::VERSION);
-    let mut history = history.after_repeat(theirs.version, super::unix_time().as_secs(), comment);
-    history.revision = Some(format!("{}-{:08x}", version + 1, rand::random::<u32>()));
+    let revision = entry.revision(version + 1);
+    let mut history = history.after_repeat(theirs.version, entry);
+    history.revision = Some(revision);
     let History {
         former,
         has_all_former,
@@ -240,7 +290,7 @@ fn undrawn_revision(version: u64, time_s: Option<u64>) -> String {
 }
 
 /// The names and addresses of the nodes that were removed before these settings.
-pub(crate) fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
+pub fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Part {
@@ -257,8 +307,8 @@ pub(crate) fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
     history.former
 }
 
-/// Their text, or the one before if that is on trial.
-pub(super) fn confirmed_text(settings: &Settings) -> String {
+/// Their text, or the one before if that awaits confirmation.
+pub fn confirmed_text(settings: &Settings) -> String {
     let history = History::decode(&settings.history);
     let before = (history.confirm_within_s).and(history.texts(&settings.text).next());
     before.map_or(&*settings.text, |(_, text)| text).to_owned()
@@ -297,24 +347,24 @@ mod tests {
     fn it_is_bounded_but_always_holds_the_version_to_roll_back_to() {
         let mut history = History::decode("");
         for version in 1..=30 {
-            history = History::decode(&history.after(version, "a", 0, String::new()).encode());
+            history = History::decode(&history.after(version, "a", Entry::at(0)).encode());
         }
         assert_eq!(history.revisions(31).len(), KEPT_VERSIONS + 1);
         assert_eq!(history.text(11, "c"), Some("a"));
         assert_eq!(history.text(10, "c"), None);
 
         let huge = "b".repeat(KEPT_BYTES + 1);
-        let history = history.after(31, &huge, 0, String::new());
+        let history = history.after(31, &huge, Entry::at(0));
         assert_eq!(history.revisions(32).len(), 2);
         assert_eq!(history.before_last_change("c"), Some(31));
     }
 
     #[test]
     fn it_names_the_nodes_that_were_removed_and_not_added_again() {
-        let config = |nodes| Config::parse(&crate::api::bench::file(nodes)).unwrap();
+        let config = |nodes| Config::parse(&crate::file(nodes)).unwrap();
         let (mut history, mut names) = (History::decode(""), Vec::new());
         for (old, new) in [(5, 3), (3, 3), (3, 4)] {
-            history = history.after(1, "text", 0, String::new());
+            history = history.after(1, "text", Entry::at(0));
             history.note_nodes(&config(old), &config(new));
             let settings = Settings {
                 history: history.clone().encode(),
@@ -329,7 +379,7 @@ mod tests {
 
     #[test]
     fn also_after_an_earlier_release_has_dropped_them() {
-        let config = |nodes| Config::parse(&crate::api::bench::file(nodes)).unwrap();
+        let config = |nodes| Config::parse(&crate::file(nodes)).unwrap();
         let names = |history: &History| {
             let settings = Settings {
                 history: history.clone().encode(),
@@ -339,7 +389,7 @@ mod tests {
         };
         let mut history = History::decode("");
         for nodes in [5, 4, 3] {
-            history = history.after(1, config(nodes).text(), 0, String::new());
+            history = history.after(1, config(nodes).text(), Entry::at(0));
         }
         assert_eq!(names(&history), "n3n4");
         history.note_nodes(&config(3), &config(3));
@@ -351,11 +401,11 @@ mod tests {
     #[test]
     #[should_panic = "bug 347"]
     fn even_if_no_text_that_is_kept_names_them() {
-        let config = |nodes| Config::parse(&crate::api::bench::file(nodes)).unwrap();
-        let mut history = History::decode("").after(1, config(4).text(), 0, String::new());
+        let config = |nodes| Config::parse(&crate::file(nodes)).unwrap();
+        let mut history = History::decode("").after(1, config(4).text(), Entry::at(0));
         history.note_nodes(&config(4), &config(3));
         for version in (2..).take(KEPT_VERSIONS) {
-            history = history.after(version, config(3).text(), 0, String::new());
+            history = history.after(version, config(3).text(), Entry::at(0));
         }
         // An earlier release writes only the fields that it knows.
         (history.former, history.has_all_former) = (Vec::new(), false);
@@ -368,7 +418,7 @@ mod tests {
 
     #[test]
     fn and_the_address_that_a_name_has_left() {
-        let text = crate::api::bench::file(3);
+        let text = crate::file(3);
         let [old, new] =
             [&text, &text.replace("10.0.0.2", "10.0.9.2")].map(|it| Config::parse(it).unwrap());
         let mut history = History::decode("");
@@ -380,10 +430,10 @@ mod tests {
 
     #[test]
     fn an_earlier_release_finds_a_text_for_each_version_that_it_sees() {
-        let history = History::decode("").after(1, "old", 0, String::new());
+        let history = History::decode("").after(1, "old", Entry::at(0));
         let saved = history
-            .after_repeat(2, 0, String::new())
-            .after(3, "new", 0, String::new())
+            .after_repeat(2, Entry::at(0))
+            .after(3, "new", Entry::at(0))
             .encode();
         let json: serde_json::Value = serde_json::from_str(&saved).unwrap();
         let texts = json["earlier"].as_array().unwrap().iter().map(|it| &it[1]);
@@ -397,8 +447,8 @@ mod tests {
 
     #[test]
     fn of_a_configuration_on_trial_the_one_before_is_confirmed() {
-        let mut history = History::decode("").after(1, "old", 0, String::new());
-        let mut settings = node::settings(&Config::parse(&crate::api::bench::file(1)).unwrap());
+        let mut history = History::decode("").after(1, "old", Entry::at(0));
+        let mut settings = node::settings(&Config::parse(&crate::file(1)).unwrap());
         for (within, expected) in [(None, settings.text.clone()), (Some(5), "old".into())] {
             history.confirm_within_s = within;
             settings.history = history.clone().encode();
@@ -408,8 +458,8 @@ mod tests {
 
     #[test]
     fn a_rollback_looks_past_a_confirmation_unless_one_is_awaited() {
-        let applied = History::decode("").after(1, "old", 0, String::new());
-        let mut confirmed = applied.after(2, "new", 0, String::new());
+        let applied = History::decode("").after(1, "old", Entry::at(0));
+        let mut confirmed = applied.after(2, "new", Entry::at(0));
         assert_eq!(confirmed.before_last_change("new"), Some(1));
         confirmed.confirm_within_s = Some(5);
         assert_eq!(confirmed.before_last_change("new"), Some(2));
@@ -418,9 +468,9 @@ mod tests {
 
 #[test]
 fn a_history_that_was_saved_without_an_id_shows_the_one_that_it_will_have() {
-    let mut history = History::default().after(1, "", 100, String::new());
+    let mut history = History::default().after(1, "", Entry::at(100));
     history.id = None;
     let shown = history.revisions(2)[0].history_id;
-    let next = history.after(2, "", 200, String::new());
+    let next = history.after(2, "", Entry::at(200));
     assert!(shown.is_some() && shown == next.revisions(3)[0].history_id);
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use cluster::{Fault, MapVersion, NodeId, NodeState, Role};
+use cluster::{Fault, Map, MapVersion, NodeId, NodeState, Role, Status};
 use serde::{Deserialize, Serialize};
 
-use super::model::tolerance;
-use super::{View, name_of};
+use crate::nodes::{name_of, tolerance};
 
 /// Of the versions that have come between two looks, so many are told.
 const MOST_VERSIONS: usize = 10;
 
+/// The state of the cluster, as far as events report it.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct Facts {
+pub struct Facts {
     map_version: MapVersion,
     leader: Option<String>,
     config_version: u64,
@@ -37,7 +37,8 @@ struct NodeFacts {
 }
 
 impl Facts {
-    pub(super) fn of(View { status, map }: &View, before: Option<&Facts>) -> Facts {
+    /// `before` is what was last reported.
+    pub fn of(status: &Status, map: &Map, before: Option<&Facts>) -> Facts {
         let node = |(&id, node): (&NodeId, &cluster::Node)| {
             // Every peer that goes down has a door tried elsewhere. That is news only if it helps.
             let is_only_tested = node.fault == Some(Fault::Unheard)
@@ -71,7 +72,8 @@ impl Facts {
         }
     }
 
-    pub(super) fn news_since(&self, old: &Facts) -> Vec<String> {
+    /// The text of an event for each difference.
+    pub fn news_since(&self, old: &Facts) -> Vec<String> {
         let mut news = Vec::new();
         if let Some(leader) = self.leader.as_ref().filter(|_| self.leader != old.leader) {
             news.push(format!("{leader} leads"));

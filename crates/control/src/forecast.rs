@@ -8,13 +8,13 @@ use node::observe::{Received, Stats};
 /// What a decision takes besides its paths.
 const DECISION_BYTES: u64 = 80;
 /// A change that takes no more fits any node.
-pub(super) const SMALL_CHANGE_BYTES: usize = 9 << 20;
+pub const SMALL_CHANGE_BYTES: usize = 9 << 20;
 
 /// Whether deciding anew under `new` could fill half of some node's share for routes. Below that nobody is closed.
 ///
 /// What is refused, stripped or outranked now says nothing of afterwards. So at worst all that is `received`
 /// comes in, is edited and wins, and a node has it once more in a shard, and once more in the Loc-RIB.
-pub(super) fn may_outgrow(new: &Config, received: Received, nodes: &[Stats]) -> bool {
+pub fn may_outgrow(new: &Config, received: Received, nodes: &[Stats]) -> bool {
     let Received {
         routes,
         bytes,
@@ -36,7 +36,7 @@ pub(super) fn may_outgrow(new: &Config, received: Received, nodes: &[Stats]) -> 
 
 /// The least room that any of the `nodes` has for a change, and its budget, which is that of `new` if that is
 /// known. One that is raised is no limit, as it is the way out for a node that is short.
-pub(super) fn room_for_a_change(new: Option<&Config>, nodes: &[Stats]) -> Option<(usize, usize)> {
+pub fn room_for_a_change(new: Option<&Config>, nodes: &[Stats]) -> Option<(usize, usize)> {
     // A node that has no configuration yet does not know its budget.
     let memories = nodes.iter().map(|it| &it.memory);
     let rooms = memories.filter(|it| it.budget_bytes > 0).filter_map(|it| {
@@ -52,10 +52,7 @@ pub(super) fn room_for_a_change(new: Option<&Config>, nodes: &[Stats]) -> Option
 }
 
 /// Why a configuration does not fit that room, if it does not.
-pub(crate) fn why_too_large(
-    new: Footprint,
-    (room, budget_bytes): (usize, usize),
-) -> Option<String> {
+pub fn why_too_large(new: Footprint, (room, budget_bytes): (usize, usize)) -> Option<String> {
     (new.change_bytes() > room.max(SMALL_CHANGE_BYTES)).then(|| {
         format!(
             "a configuration of {} KiB takes {} MiB or more on each node while it changes, and a \

@@ -14,15 +14,13 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use cluster::Map;
 use node::observe::{Effect, SlotLife};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use super::facts::Facts;
-use super::model::Event;
-use super::unix_time;
+use super::{Event, Facts};
 use kept::Kept;
 
 const CLUSTER_EVENTS: usize = 100;
@@ -34,9 +32,10 @@ const RECORDS_PER_REPORT: usize = 1024;
 const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 3 * PEERS);
 
 /// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
-pub(super) type Versions = BTreeMap<u64, u64>;
+pub type Versions = BTreeMap<u64, u64>;
 
-pub(super) struct EventLog {
+/// One node's copy of the events.
+pub struct EventLog {
     /// Random, so that a restarted process is a new author.
     author: u64,
     written: u64,
@@ -57,8 +56,9 @@ pub(super) struct EventLog {
     versions: OnceCell<Versions>,
 }
 
+/// An event's place in the order that all nodes share.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub struct Stamp {
     at: Duration,
     author: u64,
     number: u64,
@@ -81,7 +81,7 @@ enum Body {
 
 /// The records that another node lacks, or the first of them.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Report {
+pub struct Report {
     /// The sender, as an author.
     sender: u64,
     clock: Duration,
@@ -92,23 +92,26 @@ pub(super) struct Report {
 }
 
 /// The reports of one process so far, none of which has been taken in.
-pub(super) struct Transfer {
+pub struct Transfer {
     sender: Option<u64>,
     /// What to ask with for the next.
-    pub(super) has: Versions,
+    pub has: Versions,
     records: Vec<Arc<Record>>,
 }
 
-pub(super) enum Progress {
+/// What a report has done for a transfer.
+pub enum Progress {
     /// The log has all that the sender had, which were these.
     Whole(Versions),
+    /// More reports are needed.
     Partial(Transfer),
+    /// The sender has restarted, or writes faster than it is copied.
     Broken,
 }
 
 /// A reader has been told the events up to a stamp, of those that had arrived.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Position {
+pub struct Position {
     arrivals: u64,
     until: Stamp,
 }
@@ -170,12 +173,13 @@ fn count_in(versions: &mut Versions, record: &Record) {
     *newest = record.stamp.number.max(*newest);
 }
 
-impl Default for EventLog {
-    fn default() -> EventLog {
+impl EventLog {
+    /// `author` is drawn at random for each process.
+    pub fn new(author: u64, unix_time: Duration, now: Instant) -> EventLog {
         EventLog {
-            author: rand::random(),
+            author,
             written: 0,
-            clock: (unix_time(), Instant::now()),
+            clock: (unix_time, now),
             cluster: BTreeMap::new(),
             sessions: BTreeMap::new(),
             arrivals: 0,
@@ -187,9 +191,7 @@ impl Default for EventLog {
             versions: OnceCell::new(),
         }
     }
-}
 
-impl EventLog {
     fn clock_at(&self, at: Instant) -> Duration {
         let (reading, then) = self.clock;
         let later = reading.saturating_add(at.saturating_duration_since(then));
@@ -197,17 +199,18 @@ impl EventLog {
     }
 
     /// Notes events of this node's own, each with when it happened.
-    pub(super) fn write(&mut self, events: impl IntoIterator<Item = (Instant, Event, Effect)>) {
+    pub fn write(&mut self, events: impl IntoIterator<Item = (Instant, Event, Effect)>) {
         for (at, event, effect) in events {
             self.write_one(self.clock_at(at), Body::Event(event, effect));
         }
         self.trim();
     }
 
-    pub(super) fn write_facts(&mut self, facts: Facts) {
+    /// Notes how far the cluster's events have been written.
+    pub fn write_facts(&mut self, facts: Facts, now: Instant) {
         // They must replace those that they were compared with, whatever the clocks say.
         let last = self.facts.as_ref().map_or(Duration::ZERO, |it| it.stamp.at);
-        let at = (self.clock_at(Instant::now())).max(last.saturating_add(MOMENT));
+        let at = (self.clock_at(now)).max(last.saturating_add(MOMENT));
         self.write_one(at, Body::Facts(Arc::new(facts)));
     }
 
@@ -229,7 +232,8 @@ impl EventLog {
         self.add(Arc::new(Record { stamp, body, flaps }));
     }
 
-    pub(super) fn begin_transfer(&self) -> Transfer {
+    /// Starts to copy what another node has.
+    pub fn begin_transfer(&self) -> Transfer {
         Transfer {
             sender: None,
             has: self.versions().clone(),
@@ -238,8 +242,7 @@ impl EventLog {
     }
 
     /// Takes the answer to what `transfer` has asked.
-    pub(super) fn receive(&mut self, mut transfer: Transfer, report: Report) -> Progress {
-        let now = Instant::now();
+    pub fn receive(&mut self, mut transfer: Transfer, report: Report, now: Instant) -> Progress {
         self.clock = (self.clock_at(now).max(report.clock), now);
         let has_restarted = *transfer.sender.get_or_insert(report.sender) != report.sender;
         if has_restarted || transfer.records.len() > RECORDS_PER_COPY {
@@ -289,7 +292,8 @@ impl EventLog {
             .or_insert_with(|| (self.arrivals, self.kept.hold(&record)));
     }
 
-    pub(super) fn trim(&mut self) {
+    /// Drops the oldest records of each list that is over its limit.
+    pub fn trim(&mut self) {
         let lists = [
             (&mut self.cluster, CLUSTER_EVENTS),
             (&mut self.sessions, SESSION_EVENTS),
@@ -315,17 +319,18 @@ impl EventLog {
         lists.map(|(_, it)| it).chain(last).chain(&self.facts)
     }
 
-    pub(super) fn versions(&self) -> &Versions {
+    /// What this log has, for others to compare with theirs.
+    pub fn versions(&self) -> &Versions {
         self.versions.get_or_init(|| self.kept.versions())
     }
 
     /// For a node that has those versions.
-    pub(super) fn report(&self, has: &Versions) -> Report {
+    pub fn report(&self, has: &Versions, now: Instant) -> Report {
         let mut lacking = self.kept.beyond(has);
         let records = Vec::from_iter(lacking.by_ref().take(RECORDS_PER_REPORT).cloned());
         Report {
             sender: self.author,
-            clock: self.clock_at(Instant::now()),
+            clock: self.clock_at(now),
             is_last: lacking.next().is_none(),
             records,
             versions: self.versions().clone(),
@@ -333,13 +338,13 @@ impl EventLog {
     }
 
     /// The stamp of the newest event.
-    pub(super) fn newest(&self) -> Stamp {
+    pub fn newest(&self) -> Stamp {
         let lasts = [&self.cluster, &self.sessions].map(|it| it.keys().next_back().copied());
         lasts.into_iter().flatten().max().unwrap_or_default()
     }
 
     /// Whether events may have been dropped that a reader had not come to.
-    pub(super) fn has_overtaken(&self, position: Position) -> bool {
+    pub fn has_overtaken(&self, position: Position) -> bool {
         let lists = [
             (&self.cluster, CLUSTER_EVENTS),
             (&self.sessions, SESSION_EVENTS),
@@ -350,7 +355,7 @@ impl EventLog {
 
     /// The events up to `until` that a reader has not been told, the oldest first.
     /// It moves `position` on. One that should have come before another about the same peer says so.
-    pub(super) fn read(&self, position: &mut Position, until: Stamp) -> Vec<Event> {
+    pub fn read(&self, position: &mut Position, until: Stamp) -> Vec<Event> {
         let (arrivals, until) = (self.arrivals, until.max(position.until));
         let before = std::mem::replace(position, Position { arrivals, until });
         let is_told = |(arrival, it): &&(u64, Arc<Record>)| {
@@ -376,38 +381,57 @@ impl EventLog {
     }
 
     /// Why the peer's last session ended, on whichever node.
-    pub(super) fn last_error(&self, peer: IpAddr) -> Option<String> {
+    pub fn last_error(&self, peer: IpAddr) -> Option<String> {
         let (_, effect) = self.last_errors.0.get(&peer)?.event()?;
         effect.error().map(str::to_owned)
     }
 
-    pub(super) fn last_error_time_ms(&self, peer: IpAddr) -> Option<u64> {
+    /// When that was, in milliseconds since 1970.
+    pub fn last_error_time_ms(&self, peer: IpAddr) -> Option<u64> {
         Some(self.last_errors.0.get(&peer)?.event()?.0.time_ms)
     }
 
     /// The sum of what each author has seen.
-    pub(super) fn flaps(&self, peer: IpAddr) -> u64 {
+    pub fn flaps(&self, peer: IpAddr) -> u64 {
         let lasts = self.last_flaps.0.range((peer, 0)..=(peer, u64::MAX));
         lasts.map(|(_, it)| it.flaps).sum()
     }
 
-    pub(super) fn peers_with_errors(&self) -> Vec<IpAddr> {
+    /// The peers that have a last error.
+    pub fn peers_with_errors(&self) -> Vec<IpAddr> {
         self.last_errors.0.keys().copied().collect()
     }
 
     /// The sessions whose end nobody has noted.
-    pub(super) fn open_sessions(&self) -> impl Iterator<Item = (IpAddr, SlotLife)> {
+    pub fn open_sessions(&self) -> impl Iterator<Item = (IpAddr, SlotLife)> {
         let is_up = |it: &Record| matches!(it.event(), Some((_, Effect::Up(_))));
         let open = self.last_states.0.iter().filter(move |(_, it)| is_up(it));
         open.map(|(&session, _)| session)
     }
 
+    /// Those that began in another life of their slot, each with why it ended.
+    pub fn lost_sessions(
+        &self,
+        map: &Map,
+    ) -> impl Iterator<Item = ((IpAddr, SlotLife), &'static str)> {
+        self.open_sessions().filter_map(|(peer, then)| {
+            let now = SlotLife::of(peer, map)?;
+            let reason = match now.generation == then.generation {
+                _ if !map.duty.speaks() => "it was handed over",
+                true => "all its copies were lost",
+                false => "the cluster started afresh",
+            };
+            (now != then).then_some(((peer, then), reason))
+        })
+    }
+
     /// Notes the end of one of those. The peer may be back already, and the end then comes before that.
-    pub(super) fn write_loss(
+    pub fn write_loss(
         &mut self,
         (peer, life): (IpAddr, SlotLife),
         mut event: Event,
         reason: &str,
+        now: Instant,
     ) {
         let states = &self.last_states.0;
         let began = states
@@ -416,7 +440,7 @@ impl EventLog {
         let own =
             (states.range((peer, SlotLife::default())..)).take_while(|(key, _)| key.0 == peer);
         let later = own.map(|(_, it)| it).filter(|it| it.stamp.at > began);
-        let mut at = self.clock_at(Instant::now());
+        let mut at = self.clock_at(now);
         if let Some(next) = later.min_by_key(|it| it.stamp) {
             at = next.stamp.at - MOMENT;
             event.time_ms = next.event().map_or(event.time_ms, |(it, _)| it.time_ms);
@@ -425,7 +449,8 @@ impl EventLog {
         self.write_one(at.max(began + MOMENT), Body::Event(event, effect));
     }
 
-    pub(super) fn facts(&self) -> Option<Arc<Facts>> {
+    /// Those that a leader wrote last.
+    pub fn facts(&self) -> Option<Arc<Facts>> {
         match &self.facts.as_ref()?.body {
             Body::Facts(facts) => Some(facts.clone()),
             Body::Event(..) => None,
@@ -434,234 +459,4 @@ impl EventLog {
 }
 
 #[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-    use tokio::time::advance;
-
-    use super::*;
-
-    const SEEDS: u64 = 16;
-
-    pub(super) fn peer(number: u32) -> IpAddr {
-        IpAddr::V4(number.into())
-    }
-
-    pub(super) fn write(
-        log: &mut EventLog,
-        peers: impl IntoIterator<Item = Option<IpAddr>>,
-        text: &str,
-    ) {
-        let event = |peer| {
-            let event = Event {
-                time_ms: 0,
-                node: "n0".into(),
-                peer,
-                text: text.into(),
-            };
-            (
-                Instant::now(),
-                event,
-                Effect::Down(SlotLife::default(), text.into()),
-            )
-        };
-        log.write(peers.into_iter().map(event));
-    }
-
-    pub(super) fn copy(to: &mut EventLog, from: &EventLog) {
-        let mut progress = Progress::Partial(to.begin_transfer());
-        while let Progress::Partial(transfer) = progress {
-            let report = from.report(&transfer.has);
-            progress = to.receive(transfer, report);
-        }
-        assert!(matches!(progress, Progress::Whole(_)));
-    }
-
-    /// Whether it would keep none of the others' records that its versions keep it from being sent.
-    fn has_what_it_claims(log: &EventLog, all: &[EventLog]) -> bool {
-        let claimed = all.iter().flat_map(EventLog::records);
-        let mut with = EventLog::default();
-        (claimed.filter(|it| !it.is_beyond(log.versions()))).for_each(|it| with.add(it.clone()));
-        with.trim();
-        (with.records().map(|it| it.stamp)).eq(log.records().map(|it| it.stamp))
-    }
-
-    fn texts(log: &EventLog) -> Vec<String> {
-        let events = log.read(&mut Position::default(), log.newest()).into_iter();
-        Vec::from_iter(events.map(|it| it.text))
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_restarted_node_learns_the_past_once_whatever_the_clocks_say() {
-        for skew_s in [0, 7200] {
-            let (mut old, mut restarted) = (EventLog::default(), EventLog::default());
-            old.clock.0 += Duration::from_secs(3600);
-            restarted.clock.0 += Duration::from_secs(skew_s);
-            write(&mut old, [None], "n1 is down");
-            write(&mut old, [Some(peer(1))], "first");
-            advance(Duration::from_millis(100)).await;
-            for transfer in [(); 2].map(|()| restarted.begin_transfer()) {
-                restarted.receive(transfer, old.report(&Versions::new()));
-            }
-            write(&mut restarted, [Some(peer(1))], "second");
-            copy(&mut old, &restarted);
-            advance(Duration::from_millis(100)).await;
-            write(&mut old, [None], "n1 is up");
-            copy(&mut restarted, &old);
-            for log in [&old, &restarted] {
-                assert_eq!(texts(log), ["n1 is down", "first", "second", "n1 is up"]);
-                assert_eq!(log.last_error(peer(1)).as_deref(), Some("second"));
-                let mut position = Position::default();
-                log.read(&mut position, log.newest());
-                assert!(log.read(&mut position, log.newest()).is_empty());
-            }
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_follower_is_told_each_event_once_and_in_order_or_else_as_late() {
-        let [mut here, mut slow, mut paused] = [(); 3].map(|()| EventLog::default());
-        (slow.clock, paused.clock) = (here.clock, here.clock);
-        let mut stamps = Vec::new();
-        for (text, number) in [("0", 0), ("1", 1), ("2", 2), ("3", 2)] {
-            let log = [&mut paused, &mut slow, &mut here]
-                .into_iter()
-                .nth(number)
-                .unwrap();
-            write(log, [Some(peer(1))], text);
-            stamps.push(log.newest());
-            advance(Duration::from_millis(1)).await;
-        }
-        let mut position = Position::default();
-        let mut read = |log: &EventLog, until| {
-            let events = log.read(&mut position, until).into_iter();
-            Vec::from_iter(events.map(|it| it.text))
-        };
-        assert!(read(&here, Stamp::default()).is_empty());
-        copy(&mut here, &slow);
-        assert_eq!(read(&here, stamps[2]), ["1", "2"]);
-        copy(&mut here, &paused);
-        assert_eq!(read(&here, stamps[3]), ["0 (told late)", "3"]);
-        assert!(read(&here, stamps[3]).is_empty());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_follower_that_the_lists_have_overtaken_can_be_told_so() {
-        let (mut log, mut position) = (EventLog::default(), Position::default());
-        for (count, is_overtaken) in [(SESSION_EVENTS + 1, true), (SESSION_EVENTS - 1, false)] {
-            write(&mut log, vec![Some(peer(1)); count], "flap");
-            assert_eq!(log.has_overtaken(position), is_overtaken);
-            log.read(&mut position, log.newest());
-        }
-    }
-
-    /// The sender has dropped an old error for a newer one, which is in the part that never comes.
-    #[tokio::test(start_paused = true)]
-    async fn a_copy_that_breaks_off_hides_nothing_that_a_third_node_has() {
-        for is_answered_by_successor in [false, true] {
-            let start = |author| EventLog {
-                author,
-                ..EventLog::default()
-            };
-            let (mut third, mut sender, mut receiver) = (start(1), start(2), start(3));
-            write(&mut third, [Some(peer(0))], "old");
-            for _ in 0..=SESSION_EVENTS / RECORDS_PER_REPORT {
-                advance(Duration::from_millis(1)).await;
-                write(&mut third, [Some(peer(1)); RECORDS_PER_REPORT], "flap");
-            }
-            copy(&mut sender, &third);
-            write(&mut sender, [Some(peer(0))], "new");
-            let first = sender.report(receiver.versions());
-            let progress = receiver.receive(receiver.begin_transfer(), first);
-            if let (Progress::Partial(transfer), true) = (progress, is_answered_by_successor) {
-                let next = start(4).report(&transfer.has);
-                receiver.receive(transfer, next);
-            }
-            copy(&mut receiver, &third);
-            assert_eq!(receiver.last_error(peer(0)).as_deref(), Some("old"));
-        }
-    }
-
-    /// Reports are lost, late and out of order, nodes restart, and every list overflows.
-    #[tokio::test(start_paused = true)]
-    async fn all_nodes_come_to_have_the_same_however_reports_travel() {
-        for seed in (0..SEEDS).chain([156]) {
-            let mut rng = StdRng::seed_from_u64(seed);
-            let start = |rng: &mut StdRng| EventLog {
-                author: rng.random(),
-                clock: (
-                    Duration::from_secs(rng.random_range(100..103)),
-                    Instant::now(),
-                ),
-                ..EventLog::default()
-            };
-            let mut logs = [(); 3].map(|()| start(&mut rng));
-            let mut on_the_way: Vec<(usize, usize, Transfer, Report)> = Vec::new();
-            let burst = [3, 1500][usize::from(seed % 4 == 0)];
-            for step in 0..150 {
-                advance(Duration::from_millis(rng.random_range(0..50))).await;
-                let [here, there] = [(); 2].map(|()| rng.random_range(0..logs.len()));
-                match rng.random_range(0..40) {
-                    0 => {
-                        logs[here] = start(&mut rng);
-                        on_the_way.retain(|&(to, ..)| to != here);
-                    }
-                    1..8 => write(&mut logs[here], [None; 9], &step.to_string()),
-                    8..16 => {
-                        let peers = (0..burst).map(|_| Some(peer(rng.random_range(0..burst * 9))));
-                        write(&mut logs[here], peers, &step.to_string());
-                    }
-                    16..30 => {
-                        let transfer = logs[here].begin_transfer();
-                        let report = logs[there].report(&transfer.has);
-                        on_the_way.push((here, there, transfer, report));
-                    }
-                    _ if on_the_way.is_empty() => {}
-                    _ => {
-                        let (to, from, transfer, report) =
-                            on_the_way.swap_remove(rng.random_range(0..on_the_way.len()));
-                        let mut progress = logs[to].receive(transfer, report);
-                        // Most parts follow at once, or hardly any long copy would end.
-                        while let Progress::Partial(transfer) = progress {
-                            let report = logs[from].report(&transfer.has);
-                            if transfer.records.len() / RECORDS_PER_REPORT % 8 == step % 16 {
-                                on_the_way.push((to, from, transfer, report));
-                                break;
-                            }
-                            progress = logs[to].receive(transfer, report);
-                        }
-                        assert!(has_what_it_claims(&logs[to], &logs), "{seed}");
-                    }
-                }
-            }
-            for (here, there) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
-                let [to, from] = logs.get_disjoint_mut([here, there]).unwrap();
-                copy(to, from);
-            }
-            let all = |log: &EventLog| Vec::from_iter(log.records().map(|it| it.stamp));
-            let is_same = logs.iter().all(|it| all(it) == all(&logs[0]));
-            assert!(is_same, "{seed}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_loss_is_told_before_the_session_that_has_followed_it() {
-        let mut log = EventLog::default();
-        let [old, mut new] = [SlotLife::default(); 2];
-        new.generation += 1;
-        let event = |text: &str| Event {
-            time_ms: 0,
-            node: "n0".into(),
-            peer: Some(peer(1)),
-            text: text.into(),
-        };
-        for (life, text) in [(old, "first"), (new, "second")] {
-            log.write([(Instant::now(), event(text), Effect::Up(life))]);
-            advance(Duration::from_secs(1)).await;
-        }
-        assert_eq!(log.open_sessions().count(), 2);
-        log.write_loss((peer(1), old), event("lost"), "why");
-        assert_eq!(texts(&log), ["first", "lost", "second"]);
-        assert_eq!(Vec::from_iter(log.open_sessions()), [(peer(1), new)]);
-    }
-}
+mod tests;

@@ -11,7 +11,7 @@ const LEAST_SHARE: usize = 6;
 impl EventLog {
     /// The cluster's events and at most `limit` of the sessions', or else those of one `peer`, the oldest first.
     /// It also returns the peers of which some in between are left out, and where a follower goes on.
-    pub(in crate::api) fn recent(
+    pub fn recent(
         &self,
         peer: Option<IpAddr>,
         limit: usize,
@@ -64,14 +64,13 @@ mod tests {
     use std::time::Duration;
 
     use super::super::SESSION_EVENTS;
-    use super::super::tests::{copy, peer, write};
-    use super::*;
+    use super::super::tests::{advance, copy, new_log, peer, write};
 
-    #[tokio::test(start_paused = true)]
-    async fn a_flapper_leaves_the_other_peers_their_places_and_all_its_flaps_count() {
-        let (mut here, mut there) = (EventLog::default(), EventLog::default());
+    #[test]
+    fn a_flapper_leaves_the_other_peers_their_places_and_all_its_flaps_count() {
+        let (mut here, mut there) = (new_log(), new_log());
         write(&mut here, (2..12).map(|it| Some(peer(it))), "down");
-        tokio::time::advance(Duration::from_secs(1)).await;
+        advance(Duration::from_secs(1));
         write(&mut here, vec![Some(peer(1)); 2 * SESSION_EVENTS], "flap");
         write(&mut there, [Some(peer(1)); 3], "flap");
         copy(&mut there, &here);

@@ -1,0 +1,180 @@
+//! The nodes as an operator sees them: their health, their share of the work, and how far a drain has come.
+
+use cluster::{Map, NodeId, Role, Status};
+use node::observe::Stats;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Who is in service, and who holds what.
+#[allow(missing_docs)]
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Cluster {
+    /// What every node's file has as `cluster.id`.
+    #[serde(default)]
+    pub id: String,
+    pub leader: Option<String>,
+    /// No move or copy is pending. That is also so when a node is missing, and there is no more to do.
+    pub settled: bool,
+    /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
+    #[serde(default)]
+    pub duty: String,
+    /// A configured node is out of service, or some sessions lack a standby.
+    pub degraded: bool,
+    /// How many more nodes, whichever they are, may fail at once with no session lost.
+    pub failures_tolerated: usize,
+    /// What is not known about the paths to the peers. Meanwhile no node may go unforced.
+    #[serde(default)]
+    pub doubts: Vec<String>,
+    pub config_version: u64,
+    /// Added nodes that are in service, but count towards no majority yet.
+    #[serde(default)]
+    pub non_voters: Vec<String>,
+    pub nodes: Vec<Node>,
+}
+
+/// One node's share of the work.
+#[allow(missing_docs)]
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Node {
+    pub name: String,
+    /// "up", "down", "joining", "draining" or "drained".
+    pub state: String,
+    /// Why it is down, or why it is up but has lost its doors or its sessions.
+    pub fault: Option<String>,
+    /// In place of `fault`: what speaks against it, and why that proves nothing.
+    pub suspicion: Option<String>,
+    /// What the cluster has done about either.
+    pub remedy: Option<String>,
+    /// Its link to the node that answers, unless it is that node or is not heard.
+    pub link: Option<Link>,
+    /// It has been told to stop, and does so as soon as the others can do without it.
+    pub leaving: bool,
+    /// Why they cannot, if that is so.
+    pub needed: Option<String>,
+    pub zone: Option<String>,
+    /// The groups of peers whose sessions it owns.
+    pub slots: usize,
+    /// Those for which it is a standby, ready to take them over (NSR). A node that is down may be one
+    /// still, if it has one of the last copies.
+    pub standby_slots: usize,
+    /// The groups of prefixes for which it runs the decision process.
+    pub shards: usize,
+    /// The VIPs or ECMP next hops for which it answers ARP and neighbour discovery.
+    pub doors: usize,
+    /// Only in a summary, and only if the node answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stats: Option<Stats>,
+}
+
+impl Node {
+    /// For one that is drained or down. One that is down may only be cut off, and come back.
+    pub fn why_not_to_stop(&self) -> Option<String> {
+        let (name, reason) = (&self.name, self.needed.as_ref()?);
+        Some(format!(
+            "{name} takes no more work until `stratus node undrain {name}`, but must not be stopped: {reason}"
+        ))
+    }
+}
+
+/// What the heartbeats from another node show of the link.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Serialize, Deserialize, JsonSchema)]
+pub struct Link {
+    /// Of the last 128. Several in a row count as one.
+    pub loss_percent: f64,
+    /// The shortest of the last second or two.
+    pub round_trip_ms: f64,
+}
+
+/// `failures_tolerated`, in words.
+pub fn tolerance(failures: usize) -> String {
+    match failures {
+        0 => "can take no more failures".to_owned(),
+        1 => "can take 1 more failure".to_owned(),
+        _ => format!("can take {failures} more failures at once"),
+    }
+}
+
+/// A node that the map does not know is named by its id.
+pub fn name_of(map: &Map, node: NodeId) -> String {
+    let known = map.nodes.get(&node).map(|node| node.name.clone());
+    known.unwrap_or_else(|| format!("{node:?}"))
+}
+
+/// The cluster, as the node with this `status` sees it.
+pub fn describe(status: &Status, map: &Map) -> Cluster {
+    let redundancy = &status.redundancy;
+    let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
+    let with_plans = |&id: &NodeId| Node {
+        fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))
+            .map(|it| it.to_string()),
+        suspicion: (finding(id).zip(redundancy.unconfirmed.get(&id)))
+            .map(|(fault, why)| format!("{fault}, but {why}")),
+        link: (status.links.iter().find(|(from, _)| *from == id)).map(|(_, it)| Link {
+            loss_percent: it.loss * 100.0,
+            round_trip_ms: it.round_trip.as_secs_f64() * 1000.0,
+        }),
+        leaving: redundancy.leaving.contains(&id) && map.tenure(id).is_some(),
+        needed: redundancy.needed.get(&id).cloned(),
+        ..node(map, id)
+    };
+    let mut nodes: Vec<Node> = map.nodes.keys().map(with_plans).collect();
+    // So that n10 comes after n9.
+    nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    Cluster {
+        id: status.cluster.to_string(),
+        leader: status.leader.map(|leader| name_of(map, leader)),
+        settled: status.settled,
+        duty: map.duty.name().to_owned(),
+        degraded: redundancy.degraded,
+        failures_tolerated: redundancy.failures_tolerated,
+        doubts: redundancy.doubts.clone(),
+        config_version: map.settings_version,
+        non_voters: (map.settings.nodes.iter().map(|it| it.name.clone()))
+            .filter(|it| map.tenure(NodeId::of(it)).is_some() && !status.voters.contains(it))
+            .collect(),
+        nodes,
+    }
+}
+
+/// What the map alone tells of a node.
+pub fn node(map: &Map, id: NodeId) -> Node {
+    let name = name_of(map, id);
+    let node = map.settings.nodes.iter().find(|node| node.name == name);
+    let standbys = map.slots.iter().flat_map(|slot| slot.copies().skip(1));
+    Node {
+        state: format!("{:?}", map.state(id)).to_lowercase(),
+        zone: node.and_then(|node| node.zone.clone()),
+        slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
+        standby_slots: standbys.filter(|&node| node == id).count(),
+        shards: map.shards.iter().filter(|shard| shard.owner == id).count(),
+        doors: map.doors.iter().filter(|&&holder| holder == id).count(),
+        fault: (map.nodes.get(&id)).and_then(|node| Some(node.fault?.to_string())),
+        suspicion: None,
+        remedy: remedy(map, id).map(str::to_owned),
+        link: None,
+        leaving: false,
+        needed: None,
+        stats: None,
+        name,
+    }
+}
+
+fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
+    map.nodes.get(&id)?.fault?;
+    let mut better = map
+        .in_service()
+        .filter(|&it| map.role(it) < map.role(id))
+        .peekable();
+    let is_in_vain = better.peek().is_some() && better.all(|it| map.nodes[&it].draining);
+    match map.role(id) {
+        Role::Full => None,
+        Role::NoDoors | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
+            Some("nothing has moved, as only drained nodes are better off; undrain one")
+        }
+        Role::NoDoors => Some("its doors have moved"),
+        Role::NoSessions => Some("its doors and sessions have moved"),
+        Role::Suspended => Some("it is suspended, and its work has moved"),
+        Role::OutOfService => Some("it is out of service"),
+    }
+}

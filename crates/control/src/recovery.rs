@@ -1,0 +1,80 @@
+//! The configuration with which a lost cluster is created again from one saved disk.
+
+use anyhow::ensure;
+use cluster::Settings;
+use config::Config;
+
+use crate::history::{Entry, History, confirmed_text, former_nodes};
+
+/// The saved configuration and version with which a new cluster goes on `without` some nodes.
+pub fn carry_on(
+    saved: &Settings,
+    mut version: u64,
+    without: &[String],
+    entry: impl Fn(String) -> Entry,
+) -> anyhow::Result<(Settings, u64)> {
+    let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
+    let mut change = |old: &Config, new: &Config, comment: String, is_rollback: bool| {
+        let history = History::decode(&settings.history);
+        let mut history = history.after(version, old.text(), entry(comment));
+        history.note_nodes(old, new);
+        history.is_rollback = is_rollback;
+        settings = Settings {
+            history: history.encode(),
+            ..node::settings_after(&settings, old, new)
+        };
+        version += 1;
+    };
+    // An earlier run of the command may have removed them, or a change that they did not live to see.
+    let former = former_nodes(saved);
+    let is_gone =
+        |name: &&String| config.node(name).is_none() && former.iter().any(|it| it.0 == **name);
+    let without = Vec::from_iter(without.iter().filter(|it| !is_gone(it)).map(String::as_str));
+    if !without.is_empty() {
+        // Its rollback would otherwise bring the nodes back.
+        if History::decode(&saved.history).confirm_within_s.is_some() {
+            let before = Config::parse(&confirmed_text(saved))?;
+            change(
+                &config,
+                &before,
+                "not confirmed before a recovery, so rolled back".into(),
+                true,
+            );
+            config = before;
+        }
+        let mut rest = config.clone();
+        for name in &without {
+            let names = || Vec::from_iter(config.nodes.iter().map(|it| &*it.name)).join(", ");
+            ensure!(
+                config.node(name).is_some(),
+                "the saved configuration has no node {name}, only {}",
+                names()
+            );
+            rest = rest.without_node(name)?;
+        }
+        change(
+            &config,
+            &rest,
+            format!("went on without {}", without.join(", ")),
+            false,
+        );
+    }
+    Ok((settings, version))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_removes_the_named_nodes_once_and_refuses_an_unknown_name() {
+        let without = |saved: &Settings, version, name: &str| {
+            carry_on(saved, version, &[name.to_owned()], |_| Entry::at(0))
+        };
+        let saved = node::settings(&Config::parse(&crate::file(4)).unwrap());
+        let (smaller, version) = without(&saved, 1, "n3").unwrap();
+        assert_eq!((smaller.nodes.len(), version), (3, 2));
+        assert_eq!(without(&smaller, 2, "n3").unwrap().1, 2);
+        assert!(without(&smaller, 2, "n9").is_err());
+    }
+}

@@ -1,0 +1,144 @@
+//! Which sessions a change of configuration would end, given what their owners report (P7).
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use cluster::{SLOTS, SlotId, slot_of};
+use config::{Config, Diff, Reset};
+use ipnet::IpNet;
+use node::observe::{PeerInfo, Received, Stats};
+
+use crate::forecast;
+
+/// A node's figures, and the routes of the sessions that it owns.
+pub type Holdings = (Stats, Vec<(IpAddr, Received)>);
+
+/// Whose sessions may end for memory when that of `peer` does.
+pub fn at_risk_without(
+    config: &Config,
+    peer: IpAddr,
+    holdings: Option<Vec<Holdings>>,
+) -> Vec<Reset> {
+    let mut diff = Diff::default();
+    diff.resets.push(Reset {
+        peers: peer.into(),
+        reason: String::new(),
+    });
+    if let Some(risk) = why_short(config, &diff, false, holdings) {
+        diff.add_risk(config, risk);
+    }
+    diff.at_risk
+}
+
+/// Why a change may have peers closed for memory. Other paths win if import changes, or a source's session ends.
+pub fn why_short(
+    new: &Config,
+    diff: &Diff,
+    imports_anew: bool,
+    holdings: Option<Vec<Holdings>>,
+) -> Option<&'static str> {
+    let Some(holdings) = holdings else {
+        return Some("some routes could not be counted just now, and may outgrow a node's memory");
+    };
+    let (nodes, sources): (Vec<_>, Vec<_>) = holdings.into_iter().unzip();
+    let sources = sources.concat();
+    let ends = |peer| diff.resets.iter().any(|it| it.peers.contains(peer));
+    let received = sources.iter().map(|it| it.1).sum();
+    (forecast::may_outgrow(new, received, &nodes)
+        && (imports_anew || sources.iter().any(|it| ends(&it.0))))
+    .then_some("routes may outgrow half of their share of a node's memory")
+}
+
+/// The first full account of each slot.
+#[derive(Default)]
+pub struct Tally {
+    slots: BTreeSet<SlotId>,
+    peers: Vec<PeerInfo>,
+}
+
+impl Tally {
+    /// All peers, once every slot is accounted for.
+    pub fn take_if_complete(&mut self) -> Option<Vec<PeerInfo>> {
+        (self.slots.len() == SLOTS).then(|| std::mem::take(&mut self.peers))
+    }
+
+    /// Takes one node's peers, and the slots of which those are all.
+    pub fn add(&mut self, mut peers: Vec<PeerInfo>, mut slots: Vec<SlotId>) {
+        slots.retain(|&slot| self.slots.insert(slot));
+        peers.retain(|peer| slots.contains(&slot_of(peer.address)));
+        self.peers.extend(peers);
+    }
+}
+
+/// The difference for a change that cannot wait for the owners of the sessions.
+pub fn diff_without_asking(old: &Config, new: &Config) -> Diff {
+    let mut diff = Config::diff(old, new);
+    let at_risk = tightened(old, new).into_iter().map(|peers| Reset {
+        peers,
+        reason: "it may be past a tighter limit".to_owned(),
+    });
+    diff.at_risk.extend(at_risk);
+    diff
+}
+
+/// The entries that come under a tighter limit, be it by moving to another group.
+pub fn tightened(old: &Config, new: &Config) -> BTreeSet<IpNet> {
+    let is_tighter = |&range: &IpNet| {
+        let both = old.entry_for(range).zip(new.entry_for(range));
+        both.is_some_and(|(was, is)| {
+            is.group.has_a_tighter_limit_than(&was.group)
+                || !new.restart.heeds_stale_in(old.restart.long_lived)
+        })
+    };
+    let ranges = old.peers().chain(new.peers()).map(|(range, _)| range);
+    ranges.filter(is_tighter).collect()
+}
+
+/// The reset of a running session that `new` does not allow, unless the two files show it already.
+pub fn unfit(old: &Config, new: &Config, peer: &PeerInfo) -> Option<Reset> {
+    let (address, session) = (peer.address, peer.session.as_ref()?);
+    let is_listed = old.session_fingerprint(address) != new.session_fingerprint(address);
+    let unfit = new.why_unfit(address, &session.conduct)?;
+    (!is_listed && session.state != "closing").then(|| Reset {
+        peers: address.into(),
+        reason: unfit.to_string(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_source_lets_other_paths_win_and_that_of_a_client_does_not() {
+        let config = Config::parse(&crate::file(1)).unwrap();
+        let [source, client] = [1, 2].map(|it| std::net::IpAddr::from([192, 0, 2, it]));
+        let received = node::observe::Received {
+            routes: 1,
+            bytes: 100,
+            unshared_bytes: 100,
+        };
+        for (ended, is_risky) in [(source, true), (client, false)] {
+            let mut diff = Diff::default();
+            diff.resets.push(Reset {
+                peers: ended.into(),
+                reason: String::new(),
+            });
+            let holdings = vec![(Stats::default(), vec![(source, received)])];
+            assert_eq!(
+                why_short(&config, &diff, false, Some(holdings)).is_some(),
+                is_risky
+            );
+        }
+    }
+
+    #[test]
+    fn a_session_counts_once_and_only_from_an_owner_that_knows_its_whole_slot() {
+        let address = [192, 0, 2, 1].into();
+        let (mut tally, peers) = (Tally::default(), || vec![PeerInfo::idle(address)]);
+        tally.add(peers(), Vec::new());
+        assert!(tally.peers.is_empty() && tally.slots.is_empty());
+        (0..2).for_each(|_| tally.add(peers(), vec![slot_of(address)]));
+        assert_eq!(tally.peers.len(), 1);
+    }
+}
