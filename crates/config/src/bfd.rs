@@ -8,7 +8,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::At;
 
 const DEFAULT_RECEIVE_MS: u16 = 100;

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 
 use crate::Router;
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::At;
 
 /// Each costs a reading of all tables, and a record of what it holds.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bgp::{Attributes, Families, Family, Prefix};
 
-use crate::build::{Checked, one_of_each_family, require};
+use crate::check::{Checked, one_of_each_family, require};
 use crate::{DEFAULT_LOCAL_PREF, Policy, Role, Router, Verdict, file};
 
 /// This fits a plain UPDATE, also with the second AS path for a peer that has two-byte numbers.

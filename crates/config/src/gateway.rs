@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use crate::build::Checked;
+use crate::check::Checked;
 use crate::file::File;
 
 pub(crate) fn macs(file: &File) -> Checked<BTreeMap<IpAddr, [u8; 6]>> {

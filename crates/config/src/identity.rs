@@ -4,7 +4,7 @@ use ids::ClusterId;
 use toml_edit::{DocumentMut, Item, table, value};
 
 use crate::Error;
-use crate::build::Checked;
+use crate::check::Checked;
 use crate::file::{At, Cluster};
 
 pub(crate) fn cluster_id(cluster: &Cluster) -> Checked<Option<ClusterId>> {

@@ -12,7 +12,7 @@ use bgp::Families;
 use serde::{Deserialize, Serialize};
 use toml::Value;
 
-use crate::build::{Checked, host_range, range, require};
+use crate::check::{Checked, host_range, range, require};
 use crate::file::{self, At};
 use crate::longest::Longest;
 use crate::policy::Age;

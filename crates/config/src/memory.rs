@@ -1,6 +1,6 @@
 //! The settings that bound what peers may make the nodes hold.
 
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file;
 
 /// Below this, a node's buffers and caches would leave no room for routes.

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue, Deserializer, ValueDeserializer};
 
-use crate::build::Checked;
+use crate::check::Checked;
 use crate::error::{Error, Mistake};
 use crate::file::{File, Group};
 use crate::wording;

@@ -4,7 +4,7 @@ use bgp::AsPath;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::{Role, file};
 
 /// What becomes of private AS numbers in a path that leaves our AS.

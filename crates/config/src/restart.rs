@@ -3,7 +3,7 @@
 use bgp::{ByFamily, Families, GracefulRestart, LongLived};
 
 use crate::Group;
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::{self, At};
 
 /// Stale routes rank like fresh ones for this long, so they can hide a healthy second reflector's.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::{At, Texts};
 
 const MOST_CACHES: usize = 4;

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 
 use crate::Role;
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::{self, At};
 
 /// RFC 4684 section 6.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file;
 
 const HEARTBEAT_MS: RangeInclusive<u16> = 5..=100;

@@ -18,6 +18,7 @@
 mod bug;
 #[cfg(feature = "planted")]
 pub mod false_alarms;
+mod incident;
 pub mod planted;
 mod quarantine;
 mod run;
@@ -25,6 +26,7 @@ mod suspects;
 pub mod watchdog;
 
 pub use bug::{Bug, Cause, confirm, first_to_fail};
+pub use incident::{Cost, Incident, Stage};
 pub use quarantine::{Case, Quarantine};
 pub use run::{Pace, Whole, enter, expect, has_hung, progress, roomy, run, step, whole};
-pub use suspects::{Cost, Incident, Stage, Suspects};
+pub use suspects::Suspects;

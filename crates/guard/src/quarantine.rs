@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cost, Incident};
+use crate::incident::{Cost, Incident, digest};
 
 /// How many attribute sets of one peer may be quarantined, and how many of them for interruptions.
 const MOST_SETS: usize = 128;
@@ -38,11 +38,6 @@ pub struct Case {
     interruptions: BTreeSet<u64>,
     /// Later cases have higher ones.
     number: u64,
-}
-
-pub(crate) fn digest(attrs: &[u8]) -> u64 {
-    // A peer that makes two collide harms only its own routes.
-    xxhash_rust::xxh3::xxh3_64(attrs)
 }
 
 impl Case {

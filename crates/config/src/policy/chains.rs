@@ -12,7 +12,7 @@ use super::expressions::TOO_MANY_CASES;
 use super::sets::Sets;
 use super::term::{Term, Verdict};
 use super::{Age, Chain, Policy, Strictness, Vars, variables, written};
-use crate::build::{Checked, require, resolve};
+use crate::check::{Checked, require, resolve};
 use crate::file::{At, File, Names};
 
 /// The memory for all chains that have variables, whatever the budget.

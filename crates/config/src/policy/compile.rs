@@ -15,7 +15,7 @@ use super::term::{Condition, Edit, Place, Quantity, Scope, Term, Verdict};
 use super::written::{self, Match};
 use super::{Age, Strictness, variables};
 use crate::Validity;
-use crate::build::{Checked, require, resolve};
+use crate::check::{Checked, require, resolve};
 use crate::file::{At, Texts, Word};
 
 /// Compiles the terms of one file.

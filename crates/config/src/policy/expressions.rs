@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, btree_map};
 use super::Age;
 use super::as_path::Expression;
 use super::as_ranges::{self, Unclear};
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::error::Mistake;
 use crate::file::At;
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::term::first_as;
 use crate::Role;
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::{self, At};
 
 /// The checks of one group. The default one lets everything through.

@@ -9,7 +9,7 @@ use serde::{Serialize, Serializer};
 use super::community::{CommunitySet, Kind, Pattern};
 use super::numbers::{AsSet, Range};
 use super::prefix_set::{Entry, PrefixSet};
-use crate::build::{Checked, host_range, range, require};
+use crate::check::{Checked, host_range, range, require};
 use crate::file::{At, File};
 
 /// Each of these is held against each of a route's communities, by every term that names the set.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::written::{Match, Term};
-use crate::build::{Checked, require};
+use crate::check::{Checked, require};
 use crate::file::{self, Word};
 
 const LONGEST_VALUE: usize = 256;
