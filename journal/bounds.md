@@ -7,11 +7,11 @@ is slowed or closed when the bound is reached.
 
 | what grows | where | bound | who pays, and how |
 | --- | --- | --- | --- |
-| Connections to the API | `stratus/src/api/server.rs` | For each listener, 128 on probation and 128 that have made an allowed request | Whoever has not authenticated: the oldest on probation is closed. The Unix socket has room of its own. |
+| Connections to the API | `stratus/src/api/http/server.rs` | For each listener, 128 on probation and 128 that have made an allowed request | Whoever has not authenticated: the oldest on probation is closed. The Unix socket has room of its own. |
 | A request to the API | the same | 128 MiB or an eighth of the memory budget, and only from an administrator | The request is refused, and told why. |
-| Answers of the API that are not read | `stratus/src/api/unread.rs` | For each listener a 32nd of the memory budget, or twice the longest; under 128 KiB more for each connection; 16 being gathered | The client that has read nothing for longest: its connection breaks |
+| Answers of the API that are not read | `stratus/src/api/http/unread.rs` | For each listener a 32nd of the memory budget, or twice the longest; under 128 KiB more for each connection; 16 being gathered | The client that has read nothing for longest: its connection breaks |
 | A listing of routes, or an MRT dump | `node/src/observe/page.rs` | A page of 256 KiB and the paths of one more key, for one look at each entry of the shard. One key's paths take a 128th of the memory budget | Nobody: there are more pages. A key with more is refused |
-| The configuration | `config/src/footprint.rs`, `stratus/src/api/reading.rs` | What it has compiled, and at least eight times its length, out of the slack and the share for routes. While it changes at least 36 times, out of what routes leave of the budget | The operator, whose change is refused |
+| The configuration | `config/src/footprint.rs`, `stratus/src/api/configuration/parsing.rs` | What it has compiled, and at least eight times its length, out of the slack and the share for routes. While it changes at least 36 times, out of what routes leave of the budget | The operator, whose change is refused |
 | Configurations that are parsed for the log | `node/src/loc_rib/mod.rs` | One for each node and one more, until the next change | The oldest is dropped, and parsed on a worker if it wins |
 | The log behind a stuck or starved worker | `stratus/src/threads/worker.rs` | A quarter of the memory budget, in the mailbox or in the worker's queue | That node, which is out of service: its process ends |
 | Unfinished handshakes on the port between nodes | `stratus/src/links/dialer.rs` | 256 from nodes' addresses and 64 from others, for 3 s each | The oldest of the same kind is closed. |

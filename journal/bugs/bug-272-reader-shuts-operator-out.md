@@ -6,7 +6,7 @@
 
 **The cause.** Each request parsed that version, to find its passwords, on the one thread that also answers the other nodes, and outside the memory budget.
 
-**The fix.** A reader needs no room at all. Passwords are found by their tokens, and the answer is made 8 KiB at a time, as it is taken, from the text that the node keeps anyway (`api/showing.rs`).
+**The fix.** A reader needs no room at all. Passwords are found by their tokens, and the answer is made 8 KiB at a time, as it is taken, from the text that the node keeps anyway (`api/configuration/show.rs`).
 That replaces the turns of readers, their check of the budget, and the list of where the passwords stand.
 
 **The test.** `a_reader_of_any_version_holds_one_small_piece_and_no_configuration`, `a_password_is_hidden_however_it_is_written_and_wherever_a_part_ends`, and the cases `reader_shuts_operator_out` and `reader_and_change_pass_the_budget`.

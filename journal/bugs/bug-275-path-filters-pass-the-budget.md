@@ -10,7 +10,7 @@
 
 - `config/footprint.rs` reckons what reading takes from the text's tokens, before it is read. The compiler counts what it keeps, and stops where the room ends.
 - `config/shared.rs` lets a process read one text at a time, and keep each once.
-- `api/reading.rs` is the one place that holds a footprint against the nodes' room, for every command. The share for routes, a start and `config check` use the same figures.
+- `api/configuration/parsing.rs` is the one place that holds a footprint against the nodes' room, for every command. The share for routes, a start and `config check` use the same figures.
 
 The case now peaks at 225 MiB on the node that takes the command, and at 187 on the others.
 

@@ -10,13 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use cluster::{Change, Member, NodeId, Refusal, SlotId, Status, Ticket};
-use futures_util::future::try_join_all;
+use cluster::{Change, Member, NodeId, Notice, Refusal, SlotId, Status, Ticket};
+use futures_util::future::{BoxFuture, try_join_all};
 use node::observe::{PeerInfo, RecentEvents, Stats};
 use node::{Threads, Worker};
 use tokio::sync::{Notify, RwLock, oneshot};
 
 use crate::{
+    links::{LocalNode, Stream},
     reactor::Mailbox,
     threads::{admin, control, worker},
 };
@@ -42,7 +43,7 @@ pub(crate) struct Handle {
     pub(crate) workers: Vec<Mailbox<worker::Letter>>,
     pub(crate) admin: Mailbox<admin::Letter>,
     /// Takes the connections that are for an upgrade.
-    pub(crate) upgrade: tokio::sync::mpsc::Sender<crate::links::Stream>,
+    pub(crate) upgrade: tokio::sync::mpsc::Sender<Stream>,
     /// Stops the process, whatever that costs.
     pub(crate) stop: Arc<Notify>,
     /// Held for reading by each `cluster stop` that this node runs. The process outlives those.
@@ -196,6 +197,21 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         self.admin.send(admin::Letter::Ask(node, question, reply));
         answer.await.map_err(|_| NoAnswer)
+    }
+}
+
+impl LocalNode for Handle {
+    fn notice(&self) -> BoxFuture<'_, Option<Notice>> {
+        Box::pin(async { self.on_member(|it, _| it.notice()).await.ok() })
+    }
+
+    fn handle_notice(&self, notice: Notice) -> BoxFuture<'_, ()> {
+        let tell = self.on_member(move |it, now| it.handle_notice(notice, now));
+        Box::pin(async { _ = tell.await })
+    }
+
+    fn accept_upgrade(&self, stream: Stream) {
+        _ = self.upgrade.try_send(stream);
     }
 }
 

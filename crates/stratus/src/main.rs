@@ -22,6 +22,7 @@ mod pulse;
 mod queues;
 mod reactor;
 mod run;
+mod runtime;
 mod sys;
 mod threads;
 mod upgrade;

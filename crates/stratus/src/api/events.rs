@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::model::{Event, EventQuery};
 use super::questions::{DEAD_NODE_TIMEOUT, Poll, Question};
 use super::routes::{json_lines, streamed};
-use super::{Api, Failure, POLL_INTERVAL, lock, name_of, now, unix_time};
+use super::{Api, Failure, lock, name_of, now, unix_time};
+use crate::clock::POLL_INTERVAL;
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;

@@ -4,44 +4,22 @@
 //! It all runs on the main thread, apart from routing. What only a worker knows is fetched in small
 //! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
-mod access;
 mod audit;
 #[cfg(test)]
 mod bench;
 mod bmp;
-mod cluster;
-mod consequences;
-mod counts;
-mod doctor;
+mod configuration;
 mod events;
-mod explain;
-mod fates;
-mod identity;
-mod lags;
-mod last_resort;
-mod listing;
-mod lookup;
+pub(crate) mod http;
 mod metrics;
 pub(crate) mod model;
-mod mrt;
+mod nodes;
 mod operations;
-pub(crate) mod outside;
-mod peer_metrics;
 mod peers;
-mod preview;
-mod quarantine;
 mod questions;
-mod reach;
-mod reading;
-mod routes;
-mod server;
-mod settings;
-mod showing;
-pub(crate) mod socket;
-mod tables;
+pub(crate) mod routes;
 #[cfg(test)]
 mod tests;
-mod unread;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -54,11 +32,11 @@ use axum::response::{IntoResponse, Response};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use audit::{AUTHOR, Action};
-pub(crate) use doctor::Diagnosis;
-pub(crate) use reach::LONGEST_CHANGE;
-pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
+pub(crate) use configuration::convergence::LONGEST_CHANGE;
+pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
+pub(crate) use nodes::doctor::Diagnosis;
 
 use crate::clock::unix_time;
 use crate::handle::{Handle, NoAnswer};
@@ -66,8 +44,6 @@ use crate::threads::admin::Question;
 use control::nodes::name_of;
 use control::revisions::Refused;
 
-/// How often the API and the command line look again at whatever they wait for, or watch.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A long listing proves again, so often, that its node is still current.
 const PROOF_LASTS: Duration = Duration::from_secs(1);
 const TABLE_POLL: Duration = Duration::from_millis(1);
@@ -89,8 +65,8 @@ struct Api {
     previewing: Arc<tokio::sync::Mutex<()>>,
     /// Held while routes are counted for a command, so that many such cost no more than one does.
     counting: Arc<tokio::sync::Mutex<()>>,
-    counted: Arc<Mutex<counts::Counted>>,
-    reading: Arc<reading::Reading>,
+    counted: Arc<Mutex<routes::counts::Counted>>,
+    reading: Arc<configuration::parsing::Reading>,
     trail: Arc<audit::Trail>,
     speaking: Arc<Mutex<bmp::Speaking>>,
 }
@@ -121,13 +97,13 @@ pub(crate) async fn serve(
     data_dir: &Path,
 ) -> anyhow::Result<()> {
     let api = Api::new(handle, file);
-    tokio::spawn(identity::follow_standalone(api.clone()));
+    tokio::spawn(configuration::identity::follow_standalone(api.clone()));
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
     tokio::spawn(events::spread(api.clone()));
-    tokio::spawn(lags::learn_on_return(api.clone()));
-    tokio::spawn(settings::roll_back_when_due(api.clone()));
+    tokio::spawn(peers::lags::learn_on_return(api.clone()));
+    tokio::spawn(configuration::roll_back_when_due(api.clone()));
     tokio::spawn(audit::keep_on_disk(api.clone(), data_dir.into()));
     bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);

@@ -310,7 +310,7 @@ pub(crate) struct Explanation {
     pub(crate) paths: Vec<Candidate>,
     /// The ROAs that cover it, if RPKI caches are configured.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) roas: Option<Vec<super::outside::Roa>>,
+    pub(crate) roas: Option<Vec<super::routes::rpki_igp::Roa>>,
     /// For an address, or a prefix with no accepted path: the other announced prefixes that cover it, the longest first.
     pub(crate) other_matches: Vec<String>,
     /// Nodes that did not answer, or are still taking sessions over. Paths that those sessions have

@@ -13,11 +13,12 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
+use super::configuration::{convergence, show};
 use super::model::*;
-use super::{
-    Api, Failure, cluster, counts, events, explain, last_resort, listing, metrics, mrt, outside,
-    peers, quarantine, reach, settings, showing,
-};
+use super::nodes::stop;
+use super::peers::quarantine;
+use super::routes::{counts, explain, listing, mrt, rpki_igp};
+use super::{Api, Failure, configuration, events, metrics, nodes, peers};
 
 const JSON: &str = "application/json";
 
@@ -52,14 +53,14 @@ struct Operation {
 #[rustfmt::skip]
 fn operations() -> Vec<Operation> {
     vec![
-        op("get /live", "Whether the node's threads answer", cluster::live),
-        op("get /ready", "Whether the node has joined, and is a standby for its share of the sessions", cluster::ready),
+        op("get /live", "Whether the node's threads answer", nodes::live),
+        op("get /ready", "Whether the node has joined, and is a standby for its share of the sessions", nodes::ready),
         op("get /metrics", "This node's metrics, for Prometheus", metrics::metrics),
         op("get /v1/socket", "The Unix socket that takes local changes", socket)
             .gives::<SocketPath>(),
-        op("get /v1/cluster", "Who is in service, and who holds what", cluster::cluster)
+        op("get /v1/cluster", "Who is in service, and who holds what", nodes::cluster)
             .gives::<Cluster>(),
-        op("get /v1/summary", "The cluster with every node's figures", cluster::summary)
+        op("get /v1/summary", "The cluster with every node's figures", nodes::summary)
             .gives::<Summary>(),
         op("get /v1/events", "Recent events, one to a line", events::list)
             .query::<EventQuery>().streams::<Event>(),
@@ -70,9 +71,9 @@ fn operations() -> Vec<Operation> {
             .gives::<RouteCounts>(),
         op("post /v1/peers/{address}/clear", "End a session, or lift a hold-down", peers::clear)
             .query::<ShutdownMessage>().gives::<Cleared>(),
-        op("post /v1/peers/{address}/disable", "Keep a peer down", reach::disable)
+        op("post /v1/peers/{address}/disable", "Keep a peer down", convergence::disable)
             .query::<Disabling>().gives::<Outcome>(),
-        op("post /v1/peers/{address}/enable", "Let a peer up again", reach::enable)
+        op("post /v1/peers/{address}/enable", "Let a peer up again", convergence::enable)
             .query::<NoWait>().gives::<Outcome>(),
         op("get /v1/bmp", "The BMP collectors", super::bmp::list)
             .gives::<Vec<Collector>>(),
@@ -88,33 +89,33 @@ fn operations() -> Vec<Operation> {
             .query::<WhyQuery>().gives::<Explanation>(),
         op("get /v1/policies", "How many routes match each term", counts::hits)
             .query::<HitsQuery>().gives::<PolicyHits>(),
-        op("get /v1/rpki", "The RPKI caches, and the ROAs that cover a prefix", outside::rpki)
-            .query::<outside::RpkiQuery>().gives::<outside::Rpki>(),
-        op("get /v1/igp", "What has been learned from BGP-LS, and the costs of a next hop", outside::igp)
-            .query::<outside::IgpQuery>().gives::<outside::Igp>(),
+        op("get /v1/rpki", "The RPKI caches, and the ROAs that cover a prefix", rpki_igp::rpki)
+            .query::<rpki_igp::RpkiQuery>().gives::<rpki_igp::Rpki>(),
+        op("get /v1/igp", "What has been learned from BGP-LS, and the costs of a next hop", rpki_igp::igp)
+            .query::<rpki_igp::IgpQuery>().gives::<rpki_igp::Igp>(),
         op("get /v1/mrt", "All paths as MRT TABLE_DUMP_V2", mrt::dump)
             .reply::<String>("application/octet-stream").in_chunks(),
-        op("get /v1/config", "The configuration, without passwords", showing::show)
+        op("get /v1/config", "The configuration, without passwords", show::show)
             .query::<ConfigQuery>().gives::<ConfigText>(),
-        op("post /v1/config", "Compare, apply or roll back", reach::propose)
+        op("post /v1/config", "Compare, apply or roll back", convergence::propose)
             .query::<NoWait>().takes::<Proposal>().gives::<Outcome>(),
-        op("post /v1/config/confirm", "Call off a pending rollback", settings::confirm)
+        op("post /v1/config/confirm", "Call off a pending rollback", configuration::confirm)
             .query::<Confirmation>().gives::<Outcome>(),
-        op("get /v1/config/history", "Versions, the newest first", settings::history)
+        op("get /v1/config/history", "Versions, the newest first", configuration::history)
             .gives::<Vec<Revision>>(),
         op("get /v1/audit", "Who has done what, the oldest first", super::audit::list)
             .gives::<Vec<super::Action>>(),
-        op("post /v1/doctor", "Try what failover depends on", super::doctor::diagnose)
+        op("post /v1/doctor", "Try what failover depends on", super::nodes::doctor::diagnose)
             .gives::<super::Diagnosis>(),
-        op("post /v1/nodes", "Add a node", settings::add_node)
+        op("post /v1/nodes", "Add a node", configuration::edits::add_node)
             .query::<Force>().takes::<NewNode>().gives::<Outcome>(),
-        op("delete /v1/nodes/{name}", "Drain a node, and take it out", settings::remove_node)
+        op("delete /v1/nodes/{name}", "Drain a node, and take it out", configuration::edits::remove_node)
             .query::<Force>().gives::<Outcome>(),
-        op("post /v1/nodes/{name}/drain", "Begin to move everything off a node", cluster::drain)
+        op("post /v1/nodes/{name}/drain", "Begin to move everything off a node", nodes::drain)
             .query::<Force>().gives::<Cluster>(),
-        op("post /v1/nodes/{name}/undrain", "Let a node work again", cluster::undrain)
+        op("post /v1/nodes/{name}/undrain", "Let a node work again", nodes::undrain)
             .query::<Force>().gives::<Cluster>(),
-        op("post /v1/cluster/stop", "Stop every node, and end every session", last_resort::stop)
+        op("post /v1/cluster/stop", "Stop every node, and end every session", stop::stop)
             .query::<Force>().gives::<Stopped>(),
     ]
 }

@@ -20,7 +20,7 @@ use rib::Source;
 use rib::inspect::Window;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::tables::Sessions;
+use super::routes::tables::Sessions;
 use super::{Api, Failure, lock, name_of};
 use crate::handle::{Handle, NoAnswer};
 use crate::heap::with_resident;
@@ -72,7 +72,7 @@ pub(super) enum Question {
     Holdings,
     /// The keys that cover this one and have a route in some Adj-RIB-In, and the slots of which those are all.
     Announced(Key),
-    Try(super::doctor::Task),
+    Try(super::nodes::doctor::Task),
     /// Entries for the audit trail.
     Acted(Vec<super::Action>),
     /// The node's audit trail.
@@ -85,7 +85,7 @@ impl Question {
     pub(super) fn is_slow(encoded: &[u8]) -> bool {
         let slow = [
             Question::Prepare(String::new()),
-            Question::Try(super::doctor::Task::Examine),
+            Question::Try(super::nodes::doctor::Task::Examine),
         ];
         slow.iter().any(|it| encoded.first() == encode(it).first())
     }
@@ -196,12 +196,14 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             let thread = handle.thread_of(clearing.peer);
             call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
         }
-        Question::Try(task) => super::doctor::try_out(api, task).await.unwrap_or_default(),
+        Question::Try(task) => super::nodes::doctor::try_out(api, task)
+            .await
+            .unwrap_or_default(),
         Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
         Question::Acted(actions) => encode(&api.trail.add(actions)),
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
-        Question::Stop(meant) => encode_answer(super::last_resort::obey(handle, meant).await),
+        Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),
     }
 }
 

@@ -18,11 +18,11 @@ use super::*;
 
 pub(super) async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
     let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
-    settings::propose(api, Json(from_value(asked).unwrap())).await
+    configuration::propose(api, Json(from_value(asked).unwrap())).await
 }
 
 async fn confirm(api: State<Api>, version: u64) -> Reply<Outcome> {
-    settings::confirm(
+    configuration::confirm(
         api,
         Query(from_value(json!({"if_version": version})).unwrap()),
     )
@@ -30,7 +30,7 @@ async fn confirm(api: State<Api>, version: u64) -> Reply<Outcome> {
 }
 
 async fn drain(api: State<Api>, n: usize) -> Reply<model::Cluster> {
-    cluster::drain(api, Path(format!("n{n}")), Query(Force { force: false })).await
+    nodes::drain(api, Path(format!("n{n}")), Query(Force { force: false })).await
 }
 
 fn error<T>(answer: Reply<T>) -> String {
@@ -59,7 +59,7 @@ async fn an_apply_that_changes_nothing_succeeds_only_if_its_file_will_last() {
 async fn a_version_whose_number_was_used_again_has_not_been_seen() {
     let mut bench = Bench::running(1).await;
     let propose = async |bench: &mut Bench, asked| {
-        let answer = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        let answer = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
         bench.serve(answer).await
     };
     let forced = |more: &str| json!({"source": {"text": file(1) + more}, "force": true});
@@ -90,7 +90,7 @@ async fn no_rollback_or_confirmation_acts_on_a_change_that_its_author_has_not_se
     let mut bench = Bench::running(1).await;
     let back = async |bench: &mut Bench, to: Option<u64>, seen: Option<u64>| {
         let asked = json!({"source": {"version": to}, "if_version": seen});
-        let answer = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        let answer = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
         bench.serve(answer).await
     };
     let add = async |bench: &mut Bench, name: &str, within| {
@@ -128,7 +128,7 @@ async fn a_confirmation_leaves_the_way_back_also_from_a_long_configuration() {
     let tried = tried.unwrap().version;
     _ = bench.serve(confirm(bench.api(0), tried)).await.unwrap();
     let asked = json!({"source": {"version": null}, "if_version": tried});
-    let back = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+    let back = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
     _ = bench.serve(back).await.unwrap();
     assert!(bench.status(0).settings.text == old);
 }
@@ -164,7 +164,7 @@ async fn a_version_stays_seen_across_a_confirmation_a_new_leader_and_a_restart_o
             "source": {"text": text}, "dry_run": dry_run,
             "if_version": seen.version, "if_time_s": seen.time_s.unwrap(),
         });
-        let answer = settings::propose(bench.api(n), Json(from_value(asked).unwrap()));
+        let answer = configuration::propose(bench.api(n), Json(from_value(asked).unwrap()));
         bench.serve(answer).await.unwrap()
     };
     let seen = propose(&mut bench, 2, &seen, false).await;
@@ -194,7 +194,7 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     assert!(!slot.reserves.is_empty());
     for n in (0..7).filter(|&n| slot.involves(id(n))) {
         assert!(error(bench.serve(drain(api.clone(), n)).await).contains("last copies"));
-        let forced = cluster::drain(
+        let forced = nodes::drain(
             api.clone(),
             Path(format!("n{n}")),
             Query(Force { force: true }),
@@ -208,7 +208,7 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     bench.run(20).await;
     let peer = peers::one(api.clone(), Path(super::bench::PEER));
     assert_eq!(bench.serve(peer).await.unwrap().state, "established");
-    let cluster = bench.serve(cluster::cluster(api)).await.unwrap();
+    let cluster = bench.serve(nodes::cluster(api)).await.unwrap();
     let mut drained = (0..7).filter(|&n| slot.involves(id(n)));
     assert!(drained.all(|n| cluster.nodes[n].why_not_to_stop().is_none()));
 }
@@ -245,7 +245,7 @@ async fn a_node_that_never_started_is_removed_although_only_half_serve() {
     bench.kill(2);
     bench.run(3).await;
     _ = (bench.serve(apply(bench.api(0), &file(4), None)).await).unwrap();
-    let removal = settings::remove_node(
+    let removal = configuration::edits::remove_node(
         bench.api(0),
         Path("n3".into()),
         Query(Force { force: true }),
@@ -256,7 +256,7 @@ async fn a_node_that_never_started_is_removed_although_only_half_serve() {
 #[tokio::test(start_paused = true)]
 async fn a_stop_goes_on_if_the_operator_hangs_up() {
     let mut bench = Bench::running(3).await;
-    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let stop = nodes::stop::stop(bench.api(0), Query(Force { force: true }));
     let hung_up = tokio::time::timeout(Duration::from_millis(300), stop);
     assert!(bench.serve(hung_up).await.is_err());
     bench.run(2).await;
@@ -271,7 +271,7 @@ async fn a_stop_that_has_met_one_returning_node_waits_a_little_for_the_others() 
     let (mut bench, mut ticks) = (Bench::running(4).await, 0);
     bench.kill(3);
     bench.isolate(0);
-    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let stop = nodes::stop::stop(bench.api(0), Query(Force { force: true }));
     let heal_in_turn = |bench: &mut Bench| {
         ticks += 1;
         assert!(ticks < 1000, "it waits for the dead node");
@@ -299,7 +299,7 @@ async fn a_late_confirmation_or_rollback_never_leaves_the_opposite_of_what_it_sa
             let rollback = json!({"source": {"version": null}, "if_version": tried.version});
             match confirms {
                 true => confirm(api, tried.version).await,
-                false => settings::propose(api, Json(from_value(rollback).unwrap())).await,
+                false => configuration::propose(api, Json(from_value(rollback).unwrap())).await,
             }
         };
         let is_done = bench.serve(late).await.is_ok();
@@ -320,7 +320,7 @@ async fn restarts_and_drains_do_not_put_off_the_end_of_a_trial() {
         _ = (bench.serve(apply(bench.api(0), &text, Some(40))).await).unwrap();
         let began = Instant::now();
         for n in 0..nodes {
-            let undrain = cluster::undrain(
+            let undrain = nodes::undrain(
                 bench.api(n),
                 Path("n0".into()),
                 Query(Force { force: false }),
@@ -361,7 +361,7 @@ async fn a_release_that_is_confirmed_outlasts_a_cut_at_any_moment() {
                 bench.isolate(cut);
             }
         };
-        let release = quarantine::release(api, Path(peer));
+        let release = peers::quarantine::release(api, Path(peer));
         let is_done = bench.serve_with(release, cut_off).await.is_ok();
         bench.run(2).await;
         let map = bench.status((cut + 1) % 3).map.unwrap();

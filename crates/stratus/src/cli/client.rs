@@ -20,8 +20,10 @@ use tokio_rustls::TlsConnector;
 
 use super::args::Connection;
 use super::seen::Seen;
+use crate::api;
+use crate::api::http::socket;
 use crate::api::model::{Outcome, Problem, SocketPath};
-use crate::api::{self, ADMIN_TOKEN, READER_TOKEN, socket};
+use crate::api::{ADMIN_TOKEN, READER_TOKEN};
 
 type Sender = SendRequest<Full<Bytes>>;
 

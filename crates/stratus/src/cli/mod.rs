@@ -107,7 +107,7 @@ fn forgive_reader(error: anyhow::Error) -> anyhow::Result<()> {
 }
 
 fn wait(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    run::runtime()?.block_on(work)
+    crate::runtime::runtime()?.block_on(work)
 }
 
 async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
@@ -168,13 +168,13 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
         Show::Rpki { prefix } => {
             let call = api
                 .get("/v1/rpki")
-                .query(crate::api::outside::RpkiQuery { prefix })?;
+                .query(crate::api::routes::rpki_igp::RpkiQuery { prefix })?;
             call.show(outside::rpki).await
         }
         Show::Igp { next_hop } => {
             let call = api
                 .get("/v1/igp")
-                .query(crate::api::outside::IgpQuery { next_hop })?;
+                .query(crate::api::routes::rpki_igp::IgpQuery { next_hop })?;
             call.show(outside::igp).await
         }
         Show::Quarantine => {

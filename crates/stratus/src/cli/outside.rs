@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::text::{heading, or_dash, row, table};
-use crate::api::outside::{Igp, Roa, Rpki};
+use crate::api::routes::rpki_igp::{Igp, Roa, Rpki};
 
 pub(super) fn rpki(rpki: &Rpki) -> String {
     let time = |it: Option<u64>| humantime::format_duration(Duration::from_secs(it.unwrap_or(0)));

@@ -1,7 +1,7 @@
 //! Proof, before the first failure, of what failover depends on.
 //!
 //! What a node can prove by itself is in `host`. What takes two is asked of them by the API
-//! (`api/doctor.rs`). Both send real frames, through a `segment` socket of their own.
+//! (`api/nodes/doctor.rs`). Both send real frames, through a `segment` socket of their own.
 
 mod check;
 mod host;

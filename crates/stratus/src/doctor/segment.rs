@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockFilter, Socket, Type};
 use wire::{Frame, Heard, Mac, Tester};
 
-use crate::api::POLL_INTERVAL;
+use crate::clock::POLL_INTERVAL;
 use crate::sys;
 
 /// The network is given so many rounds to answer, of which ten take a `POLL_INTERVAL`. Another node

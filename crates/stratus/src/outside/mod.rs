@@ -34,7 +34,7 @@ pub(crate) fn start(handle: Handle) -> std::io::Result<()> {
         };
         let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
         let of_costs = |it: &Writer| (topology::roots(&it.config), it.budget_bytes);
-        crate::run::runtime()?.block_on(async {
+        crate::runtime::runtime()?.block_on(async {
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(
                     log(it),

@@ -159,10 +159,10 @@ impl Bench {
             seed,
         };
         let mut tasks = JoinSet::new();
-        tasks.spawn(settings::roll_back_when_due(api.clone()));
+        tasks.spawn(configuration::roll_back_when_due(api.clone()));
         tasks.spawn(events::watch(api.clone()));
         tasks.spawn(events::spread(api.clone()));
-        tasks.spawn(lags::learn_on_return(api.clone()));
+        tasks.spawn(peers::lags::learn_on_return(api.clone()));
         self.machines[n].process = Some(Process {
             member: Member::new(member, now()),
             worker: Worker::new(worker, now()),

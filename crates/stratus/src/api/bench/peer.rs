@@ -50,7 +50,7 @@ impl Bench {
                [policy.in]\ndefault = 'accept'\n\
                term = [{ match.prefix = ['198.18.0.0/15 le 32'], then.action = 'reject' }]\n";
         let asked = serde_json::from_value(serde_json::json!({"source": {"text": text}}));
-        let applied = settings::propose(self.api(0), Json(asked.unwrap()));
+        let applied = configuration::propose(self.api(0), Json(asked.unwrap()));
         _ = self.serve(applied).await.unwrap();
         self.settle().await;
         self.open_session().await;

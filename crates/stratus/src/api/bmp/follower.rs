@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use super::connection::Output;
 use super::{Ask, Terms};
 use crate::api::questions::{Question, owns};
-use crate::api::tables::{in_slices, window};
+use crate::api::routes::tables::{in_slices, window};
 use crate::api::{Api, unix_time};
 
 /// Changes within one round are merged.

@@ -27,7 +27,8 @@ use self::follower::Follower;
 pub(super) use self::questions::{Ask, answer};
 pub(super) use self::status::{list, metrics};
 use super::model::{Collector, CollectorState};
-use super::{Api, POLL_INTERVAL, lock};
+use super::{Api, lock};
+use crate::clock::POLL_INTERVAL;
 
 const NICENESS: i32 = 10;
 /// How often a node without collectors looks for some.
@@ -81,7 +82,7 @@ fn speaker(map: &Map) -> Option<NodeId> {
 
 pub(super) fn start(api: Api) -> std::io::Result<()> {
     crate::spawn("bmp", move || {
-        guard::watchdog::watch_this_thread("bmp", crate::run::WATCHDOG_INTERVAL)?;
+        guard::watchdog::watch_this_thread("bmp", crate::runtime::WATCHDOG_INTERVAL)?;
         // A process that is nicer still may not rise to this.
         _ = crate::sys::set_thread_niceness(NICENESS);
         let runtime = tokio::runtime::Builder::new_current_thread()

@@ -9,7 +9,7 @@ use super::*;
 async fn refuse_all(api: State<Api>, text: &str, mut asked: serde_json::Value) -> Reply<Outcome> {
     asked["source"] = json!({"text": text.replace("198.18.0.0/15", "0.0.0.0/0")});
     asked["if_version"] = 2.into();
-    settings::propose(api, Json(from_value(asked).unwrap())).await
+    configuration::propose(api, Json(from_value(asked).unwrap())).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -23,7 +23,7 @@ async fn why_gives_the_true_cause_or_none_during_a_takeover() {
         let why = async || {
             let query = Query(from_value(json!({"prefix": prefix, "to": PEER})).unwrap());
             Some(
-                explain::why(api.clone(), query)
+                routes::explain::why(api.clone(), query)
                     .await
                     .ok()?
                     .0

@@ -108,7 +108,7 @@ async fn a_summary_says_so_if_a_node_counts_by_an_old_map() {
     bench.machines[owner].backlog = Some(Vec::new());
     _ = bench.serve(drain(api, owner)).await.unwrap();
     for _ in 0..20 {
-        let summary = cluster::summary(bench.api(other));
+        let summary = nodes::summary(bench.api(other));
         let summary = bench.serve(summary).await.unwrap();
         let is_right = (summary.sessions, summary.paths) == (1, 1);
         assert!(is_right || !summary.silent_nodes.is_empty());
@@ -212,7 +212,7 @@ async fn a_node_that_another_stops_lives_until_its_own_stop_is_answered() {
     let (api, handle) = (bench.api(0), bench.api(0).handle.clone());
     let command = async {
         tokio::time::sleep(Duration::from_millis(600)).await;
-        last_resort::stop(api, Query(Force { force: true })).await
+        nodes::stop::stop(api, Query(Force { force: true })).await
     };
     let both = async {
         tokio::select! {
@@ -257,7 +257,7 @@ async fn stop_a_rival(running: &[&str]) {
     bench.heal();
     (running.len()..2).for_each(|n| bench.kill(n));
     bench.run(2).await;
-    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let stop = nodes::stop::stop(bench.api(0), Query(Force { force: true }));
     let answer = bench.serve(stop).await.unwrap();
     assert_eq!(answer.stopped, running);
     assert_eq!(answer.in_another_cluster, ["n2", "n3", "n4"]);
@@ -415,13 +415,19 @@ async fn the_history_marks_rollbacks_and_keeps_its_id() {
         (json!({"version": null}), Some(60), true),
     ] {
         let asked = json!({"source": source, "force": true, "confirm_within_s": within});
-        let change = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        let change = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
         _ = bench.serve(change).await.unwrap();
-        let history = bench.serve(settings::history(bench.api(0))).await.unwrap();
+        let history = bench
+            .serve(configuration::history(bench.api(0)))
+            .await
+            .unwrap();
         assert_eq!(history[0].is_rollback, is_rollback);
     }
     _ = bench.serve(confirm(bench.api(0), 5)).await.unwrap();
-    let history = bench.serve(settings::history(bench.api(0))).await.unwrap();
+    let history = bench
+        .serve(configuration::history(bench.api(0)))
+        .await
+        .unwrap();
     assert!(history[0].is_rollback && history[0].history_id.is_some());
     assert_eq!(history[0].history_id, history[4].history_id);
 }

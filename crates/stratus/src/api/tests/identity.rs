@@ -88,7 +88,7 @@ async fn two_linked_nodes_of_three_say_whom_they_wait_for_and_what_helps() {
         (0..restarted).for_each(|n| bench.start(n));
         bench.run(10).await;
         for n in 0..2 {
-            let why = error(bench.serve(cluster::cluster(bench.api(n))).await);
+            let why = error(bench.serve(nodes::cluster(bench.api(n))).await);
             assert!(
                 why.contains("waits for n2") && why.contains("cluster recover"),
                 "{why}"

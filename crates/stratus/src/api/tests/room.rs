@@ -43,7 +43,7 @@ async fn so_is_a_rollback_to_one() {
     let asked = from_value(json!({"source": {"version": 3}, "force": true})).unwrap();
     let refusal = error(
         bench
-            .serve(settings::propose(bench.api(0), Json(asked)))
+            .serve(configuration::propose(bench.api(0), Json(asked)))
             .await,
     );
     assert!(refusal.contains("memory.budget_mib"), "{refusal}");
@@ -57,7 +57,7 @@ async fn commands_side_by_side_take_turns_and_each_builds_on_the_last() {
     assert!(bench.serve(apply(bench.api(0), &text, None)).await.is_ok());
     let disable = |n| {
         let message = Query(from_value(json!({})).unwrap());
-        settings::disable(bench.api(0), Path([10, 9, 0, n].into()), message)
+        configuration::edits::disable(bench.api(0), Path([10, 9, 0, n].into()), message)
     };
     let all = join_all((1..6).map(disable));
     let outcomes = bench.serve(all).await.into_iter();
@@ -85,7 +85,7 @@ async fn a_reader_of_any_version_holds_one_small_piece_and_no_configuration() {
     assert!(bench.serve(apply(bench.api(0), &long, None)).await.is_ok());
     let begin = async |bench: &mut Bench| {
         let query = Query(from_value(json!({"version": 2})).unwrap());
-        let answer = super::super::showing::show(bench.api(0), query);
+        let answer = crate::api::configuration::show::show(bench.api(0), query);
         let body = bench.serve(answer).await.unwrap().into_body();
         let mut pieces = body.into_data_stream();
         (pieces.next().await.unwrap().unwrap().to_vec(), pieces)
@@ -129,7 +129,7 @@ async fn a_reader_that_stalls_keeps_no_other_reader_and_no_change_waiting() {
     }
     let show = |api, version: Option<u64>| async move {
         let query = Query(from_value(json!({"version": version})).unwrap());
-        let answer = super::super::showing::show(api, query).await;
+        let answer = crate::api::configuration::show::show(api, query).await;
         answer.unwrap().into_body().into_data_stream()
     };
     let mut stalled = bench.serve(show(bench.api(0), Some(2))).await;

@@ -34,7 +34,7 @@ pub(super) async fn every_moment<T, F: Future<Output = T>>(
 
 async fn explain(api: &State<Api>, prefix: &str) -> Option<Value> {
     let query = Query(from_value(json!({"prefix": prefix})).unwrap());
-    let answer = explain::explain(api.clone(), query).await.ok()?;
+    let answer = routes::explain::explain(api.clone(), query).await.ok()?;
     Some(to_value(answer.0).unwrap())
 }
 
@@ -126,7 +126,7 @@ async fn ask_during_a_takeover(ticks: u64) {
         let one = peers::one(api.clone(), Path(PEER));
         let all = peers::list(api.clone(), Query(from_value(json!({})).unwrap()));
         let query = json!({"from": PEER, "prefix": REFUSED});
-        let sent = listing::list(api.clone(), Query(from_value(query).unwrap()));
+        let sent = routes::listing::list(api.clone(), Query(from_value(query).unwrap()));
         let (one, all, sent) = tokio::join!(one, all, sent);
         let mut states = Vec::from_iter(one.map(|it| it.0.state));
         states.extend(all.map(|it| it.peers[0].state.clone()));
@@ -153,7 +153,7 @@ async fn a_summary_says_so_if_it_may_lack_a_session() {
     copies.iter().for_each(|&node| bench.kill(node));
     bench.run(4).await;
     let api = bench.api(bench.alive().next().unwrap());
-    let summary = || super::super::cluster::summary(api.clone());
+    let summary = || crate::api::nodes::summary(api.clone());
     let cut_off = bench.serve(summary()).await.unwrap();
     assert!(cut_off.silent_nodes.contains(&format!("n{}", copies[0])));
     bench.run(15).await;
@@ -173,7 +173,7 @@ async fn a_whole_summary_counts_a_session_once_while_it_moves() {
                 _ = drain(api.clone(), owner).await.unwrap();
             }
         };
-        let answers = every_moment(400, || super::super::cluster::summary(api.clone()));
+        let answers = every_moment(400, || crate::api::nodes::summary(api.clone()));
         let both = async { tokio::join!(answers, moving).0 };
         let meddle = |bench: &mut Bench| meddle.iter_mut().for_each(|it| it.1(bench));
         let answers = bench.serve_with(both, meddle).await;
@@ -190,7 +190,7 @@ async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
     bench.kill(copies[0]);
     let api = bench.api(copies[1]);
     let dump = async || {
-        let body = mrt::dump(api.clone()).await.ok()?.into_body();
+        let body = routes::mrt::dump(api.clone()).await.ok()?.into_body();
         // Its reader is slow to begin, so the shards have moved by then.
         tokio::time::sleep(Duration::from_secs(3)).await;
         axum::body::to_bytes(body, usize::MAX).await.ok()
@@ -215,8 +215,13 @@ async fn answers_are_whole_with_one_node_and_after_a_drain_or_a_death() {
             let all = peers::list(api.clone(), Query(from_value(json!({})).unwrap()));
             assert_eq!(bench.serve(all).await.unwrap().silent_nodes, [""; 0]);
             let query = Query(from_value(json!({"from": PEER})).unwrap());
-            assert!(bench.serve(listing::list(api.clone(), query)).await.is_ok());
-            assert!(bench.serve(mrt::dump(api)).await.is_ok());
+            assert!(
+                bench
+                    .serve(routes::listing::list(api.clone(), query))
+                    .await
+                    .is_ok()
+            );
+            assert!(bench.serve(routes::mrt::dump(api)).await.is_ok());
         }
     }
     check(&mut with_routes(1).await).await;

@@ -49,7 +49,7 @@ fn verdict<T>(answer: &Reply<T>) -> Option<bool> {
 }
 
 async fn propose(api: &State<Api>, asked: serde_json::Value) -> Reply<Outcome> {
-    settings::propose(api.clone(), Json(from_value(asked).unwrap())).await
+    configuration::propose(api.clone(), Json(from_value(asked).unwrap())).await
 }
 
 async fn mark(api: &State<Api>, mark: u8, within: Option<u64>) -> Reply<Outcome> {
@@ -93,14 +93,16 @@ impl Command {
                 let message = Query(ShutdownMessage {
                     message: format!("mark{it}x"),
                 });
-                verdict(&settings::disable(api, Path([10, 1, 0, it].into()), message).await)
+                verdict(
+                    &configuration::edits::disable(api, Path([10, 1, 0, it].into()), message).await,
+                )
             }
             Command::Drain(n, true) => verdict(&drain(api, n).await),
-            Command::Drain(n, false) => verdict(&cluster::undrain(api, name(n), force).await),
+            Command::Drain(n, false) => verdict(&nodes::undrain(api, name(n), force).await),
             Command::Member(n, true) => {
                 let node = json!({"name": name(n).0, "address": format!("10.0.0.{n}:7179")});
                 verdict(
-                    &settings::add_node(
+                    &configuration::edits::add_node(
                         api,
                         Query(Force { force: false }),
                         Json(from_value(node).unwrap()),
@@ -108,7 +110,9 @@ impl Command {
                     .await,
                 )
             }
-            Command::Member(n, false) => verdict(&settings::remove_node(api, name(n), force).await),
+            Command::Member(n, false) => {
+                verdict(&configuration::edits::remove_node(api, name(n), force).await)
+            }
         };
         verdict.map(|is_done| is_done != was)
     }
@@ -260,7 +264,7 @@ async fn a_node_that_would_lack_a_gateway_is_refused() {
             .contains("n1 has no IPv6 gateway")
     );
     let node = json!({"name": "n3", "address": "10.0.0.3:7179", "gateways": ["192.0.2.254"]});
-    let added = settings::add_node(
+    let added = configuration::edits::add_node(
         bench.api(0),
         Query(Force { force: false }),
         Json(from_value(node).unwrap()),

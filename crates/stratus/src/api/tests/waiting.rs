@@ -18,7 +18,7 @@ async fn let_in(bench: &mut Bench, node: usize, no_wait: bool, within: Option<u6
     let text = bench.status(node).settings.text.replace("reject", "accept");
     let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
     let (asked, query) = (from_value(asked).unwrap(), Query(model::NoWait { no_wait }));
-    let answer = reach::propose(bench.api(node), query, Json(asked));
+    let answer = configuration::convergence::propose(bench.api(node), query, Json(asked));
     bench.serve(answer).await.unwrap().underway
 }
 
@@ -35,7 +35,7 @@ async fn a_change_is_answered_once_every_prefix_follows_it() {
     assert!(!let_in(&mut bench, 0, false, None).await);
     assert_eq!(decided(&mut bench).await, HELD_BACK);
     let message = Query(from_value(json!({})).unwrap());
-    let disabled = reach::disable(bench.api(0), Path(PEER), message);
+    let disabled = configuration::convergence::disable(bench.api(0), Path(PEER), message);
     assert!(!bench.serve(disabled).await.unwrap().underway);
     assert_eq!(decided(&mut bench).await, 0);
 }
@@ -56,7 +56,11 @@ async fn a_dry_run_says_whether_a_change_on_trial_is_still_under_way() {
     for is_under_way in [true, false] {
         let asked = json!({"source": {"text": bench.status(0).settings.text}, "dry_run": true});
         let query = Query(model::NoWait { no_wait: false });
-        let answer = reach::propose(bench.api(0), query, Json(from_value(asked).unwrap()));
+        let answer = configuration::convergence::propose(
+            bench.api(0),
+            query,
+            Json(from_value(asked).unwrap()),
+        );
         assert_eq!(bench.serve(answer).await.unwrap().underway, is_under_way);
         bench.run(20).await;
     }

@@ -26,12 +26,12 @@ const SOURCES: [&str; 19] = [
     "wire/src",
     "control/src/events/log",
     "control/src/events/facts.rs",
-    "stratus/src/api/last_resort.rs",
+    "stratus/src/api/nodes/stop.rs",
     "stratus/src/api/questions.rs",
-    "stratus/src/api/tables.rs",
+    "stratus/src/api/routes/tables.rs",
     "stratus/src/links/hello.rs",
     "stratus/src/api/audit.rs",
-    "stratus/src/api/doctor.rs",
+    "stratus/src/api/nodes/doctor.rs",
     "stratus/src/doctor",
 ];
 

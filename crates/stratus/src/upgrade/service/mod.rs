@@ -49,7 +49,7 @@ pub(crate) fn start(
     crate::spawn("upgrade", move || {
         let (tasks, tls) = (tokio::task::LocalSet::new(), Rc::new(tls));
         tasks.spawn_local(duty::watch(handle.clone(), tls.clone()));
-        tasks.block_on(&crate::run::runtime()?, async {
+        tasks.block_on(&crate::runtime::runtime()?, async {
             while let Some(stream) = callers.recv().await {
                 let (handle, tls) = (handle.clone(), tls.clone());
                 let service = Service {

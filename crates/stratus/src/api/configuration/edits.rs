@@ -1,0 +1,97 @@
+//! Commands that edit the configuration in force: adding or removing a node, and disabling or enabling a peer.
+
+use std::net::IpAddr;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use cluster::Refusal;
+use config::{Config, NewNode};
+use control::revisions::{Terms, USUAL};
+
+use super::parsing::aside;
+use crate::api::model::{Force, Outcome, ShutdownMessage};
+use crate::api::{Api, Failure, Reply};
+
+impl Api {
+    pub(crate) async fn remove_nodes(
+        &self,
+        names: &[String],
+        comment: String,
+        forced: bool,
+    ) -> Reply<Outcome> {
+        let names = names.to_vec();
+        let remove = move |old: &Config| {
+            let mut new = None;
+            for name in &names {
+                old.node(name).ok_or(Refusal::UnknownNode)?;
+                new = Some(new.as_ref().unwrap_or(old).without_node(name)?);
+            }
+            Ok(new.ok_or(Refusal::UnknownNode)?)
+        };
+        let terms = if forced { Terms::Forced } else { USUAL };
+        self.edit_on(terms, comment, remove).await
+    }
+
+    async fn edit(
+        &self,
+        comment: String,
+        edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
+    ) -> Reply<Outcome> {
+        self.edit_on(USUAL, comment, edit).await
+    }
+
+    async fn edit_on(
+        &self,
+        terms: Terms,
+        comment: String,
+        edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
+    ) -> Reply<Outcome> {
+        // A forced removal is the way out of trouble, and waits for no other change.
+        let is_usual = matches!(terms, Terms::Usual { .. });
+        let _turn = self.reading.turn(is_usual).await;
+        let old = self.in_force().await?;
+        old.require_confirmed()?;
+        if is_usual {
+            self.require_room(old.config.footprint, None).await?;
+        }
+        let config = old.config.clone();
+        let new = aside(move || edit(&config).map(Config::share)).await??;
+        if new.text() == old.config.text() {
+            return self.keep(&old).await;
+        }
+        self.replace(&old, &new, comment, terms).await
+    }
+}
+
+pub(crate) async fn add_node(
+    State(api): State<Api>,
+    Query(asked): Query<Force>,
+    Json(node): Json<NewNode>,
+) -> Reply<Outcome> {
+    let comment = format!("added node {}", node.name);
+    let terms = if asked.force { Terms::Forced } else { USUAL };
+    (api.edit_on(terms, comment, move |old| Ok(old.with_node(&node)?))).await
+}
+
+pub(crate) async fn remove_node(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(asked): Query<Force>,
+) -> Reply<Outcome> {
+    let comment = format!("removed node {name}");
+    api.remove_nodes(&[name], comment, asked.force).await
+}
+
+pub(crate) async fn disable(
+    State(api): State<Api>,
+    Path(peer): Path<IpAddr>,
+    Query(shutdown): Query<ShutdownMessage>,
+) -> Reply<Outcome> {
+    let disable = move |old: &Config| Ok(old.with_peer_disabled(peer, &shutdown.message)?);
+    api.edit(format!("disabled peer {peer}"), disable).await
+}
+
+pub(crate) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
+    let enable = move |old: &Config| Ok(old.with_peer_enabled(peer)?);
+    api.edit(format!("enabled peer {peer}"), enable).await
+}

@@ -1,0 +1,272 @@
+//! Changing the configuration.
+//!
+//! Every change, whether a whole file or one node more, is a new text that replaces a named
+//! version. The cluster log refuses it if that version is no longer in force, so of two changes at
+//! once, one fails. `control::revisions` has the rules, and this gathers their inputs.
+
+pub(super) mod convergence;
+pub(super) mod edits;
+pub(super) mod identity;
+pub(super) mod parsing;
+pub(super) mod preview;
+pub(super) mod resets;
+pub(super) mod show;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use cluster::{Change, Map, NodeId, Refusal};
+use config::{Config, Diff};
+use control::RollbackTimer;
+use control::forecast::SMALL_CHANGE_BYTES;
+use control::resets::diff_without_asking;
+use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
+use futures_util::future::OptionFuture;
+use tracing::warn;
+
+use super::configuration::identity::require_fitting;
+use super::configuration::parsing::{Age, read_aside};
+use super::configuration::preview::MOST_LOSS_PERCENT;
+use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
+use super::{Api, Failure, Reply, audit, lock, now};
+use crate::clock::history_entry;
+
+impl Api {
+    pub(super) fn running(&self, map: &Map) -> Result<Arc<Running>, Failure> {
+        let mut cached = lock(&self.running);
+        if let Some(running) = &*cached
+            && running.version == map.settings_version
+            && running.settings == map.settings
+        {
+            return Ok(running.clone());
+        }
+        let running = Running::new(map.settings_version, map.settings.clone(), now())?;
+        Ok(cached.insert(Arc::new(running)).clone())
+    }
+
+    pub(super) async fn in_force(&self) -> Result<Arc<Running>, Failure> {
+        self.running(&self.view().await?.map)
+    }
+
+    /// Returns once a majority has `new` on disk. The log puts a change in force before it is saved,
+    /// so the disks are tried first, with the configuration that they already have.
+    async fn replace(
+        &self,
+        old: &Running,
+        new: &Arc<Config>,
+        comment: String,
+        terms: Terms,
+    ) -> Reply<Outcome> {
+        if new.nodes.is_empty() {
+            return Err(Failure::invalid("the configuration has no [[node]]"));
+        }
+        self.require_leave_to_change(&old.config, new).await?;
+        let adds = new.nodes.len() > old.config.nodes.len();
+        if matches!(terms, Terms::Usual { .. }) || matches!(terms, Terms::Forced) && adds {
+            require_gateways(&old.config, new)?;
+        }
+        if old.config.nodes.len() == 1 && new.nodes.len() > 1 {
+            self.require_leave_to_grow().await?;
+        }
+        if !matches!(terms, Terms::Rollback { .. }) {
+            self.handle.submit(Change::CheckDisks).await??;
+        }
+        // A rollback must not wait for a node that does not answer.
+        let diff = match self.diff(&old.config, new).await {
+            Err(_) if matches!(terms, Terms::Rollback { .. }) => {
+                diff_without_asking(&old.config, new)
+            }
+            diff => diff?,
+        };
+        (self.prepare_all(new, matches!(terms, Terms::Usual { .. }))).await?;
+        let entry = history_entry(comment);
+        let time_s = entry.time_s;
+        let (settings, revision) = old.successor(new, terms, entry, audit::caller());
+        let mut change = Change::Configure {
+            settings,
+            replaces_version: old.version,
+        };
+        if let Terms::Usual { start_together, .. } = terms {
+            change = self.handle.check_arrivals(change, start_together).await??;
+        }
+        let forced = terms.is_forced(&old.config, new);
+        let mut outcome = outcome(old, diff, true);
+        (outcome.revision, outcome.time_s) = (revision, Some(time_s));
+        match self.handle.order(change, forced).await? {
+            Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback { .. }) => {
+                outcome.unsaved = true
+            }
+            result => result?,
+        }
+        audit::note_result(format!("version {}", outcome.version));
+        Ok(outcome)
+    }
+
+    async fn undo(&self, unconfirmed: &Running) -> Reply<Outcome> {
+        let (version, text) = unconfirmed.earlier(None)?;
+        let config = read_aside(text, Config::shared).await?;
+        let comment = format!("not confirmed in time, so rolled back to version {version}");
+        let terms = Terms::Rollback {
+            has_timed_out: true,
+        };
+        self.replace(unconfirmed, &config, comment, terms).await
+    }
+
+    /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
+    async fn keep(&self, old: &Running) -> Reply<Outcome> {
+        old.require_confirmed()?;
+        self.handle.submit(Change::CheckDisks).await??;
+        match self.in_force().await?.version {
+            current if current == old.version => Ok(outcome(old, Diff::default(), false)),
+            current => Err(Refusal::Conflict { current })?,
+        }
+    }
+}
+
+fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
+    Json(Outcome {
+        version: old.version + u64::from(applied),
+        revision: old.history.current(old.version).revision,
+        time_s: old.history.time_s,
+        applied,
+        unsaved: false,
+        underway: false,
+        diff,
+        effects: None,
+        not_tried: None,
+        overwrites: Vec::new(),
+    })
+}
+
+pub(super) async fn history(State(api): State<Api>) -> Reply<Vec<Revision>> {
+    let running = api.in_force().await?;
+    Ok(Json(running.history.revisions(running.version)))
+}
+
+pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>) -> Reply<Outcome> {
+    let from_file = matches!(asked.source, Source::Text(_));
+    if !asked.dry_run {
+        audit::begin(if from_file {
+            "config apply"
+        } else {
+            "config rollback"
+        });
+    }
+    let met = api.in_force().await?.version;
+    let is_forced = asked.force && !asked.dry_run;
+    let usual_loss = if is_forced { 100 } else { MOST_LOSS_PERCENT };
+    let most_loss = asked.allow_loss_percent.unwrap_or(usual_loss);
+    let is_tried = (asked.dry_run || from_file) && most_loss < 100;
+    let _previewing = OptionFuture::from(is_tried.then(|| api.previewing.lock())).await;
+    let mut turn = Some(api.reading.turn(from_file).await);
+    let old = api.in_force().await?;
+    // Not even force overwrites a change that was made while this one waited.
+    if old.version != met && !asked.dry_run {
+        Err(Refusal::Conflict {
+            current: old.version,
+        })?;
+    }
+    let (new, comment) = match &asked.source {
+        Source::Text(text) => (
+            (api.read_if_it_fits(&old.config, text, Age::New)).await?,
+            "applied a file".to_owned(),
+        ),
+        Source::Version(version) => {
+            let (version, text) = old.earlier(*version)?;
+            // The timer would go back there whatever the room.
+            let is_due = old.awaits_confirmation() && old.earlier(None)?.0 == version;
+            let config = match is_due {
+                true => read_aside(text, Config::shared).await?,
+                false => api.read_if_it_fits(&old.config, text, Age::Saved).await?,
+            };
+            (config, format!("rolled back to version {version}"))
+        }
+    };
+    if from_file {
+        require_fitting(&new, api.handle.status().await?.cluster)?;
+    }
+    if from_file && new.text() == old.config.text() {
+        return match asked.dry_run {
+            true => Ok(outcome(&old, Diff::default(), false)),
+            false => api.keep(&old).await,
+        };
+    }
+    if asked.dry_run {
+        if from_file {
+            require_gateways(&old.config, &new)?;
+        }
+        let mut outcome = outcome(&old, api.diff(&old.config, &new).await?, false);
+        outcome.overwrites = old.overwritten_by(&asked);
+        if !is_tried {
+            return Ok(outcome);
+        }
+        turn.take_if(|_| is_small(&new));
+        // A rollback is never refused for its loss.
+        let most_loss = if from_file { most_loss } else { 100 };
+        match api.preview([&old.config, &new], most_loss).await {
+            Ok(effects) => outcome.effects = effects,
+            Err(Failure(_, why)) => outcome.not_tried = Some(why),
+        }
+        return Ok(outcome);
+    }
+    let terms = old.terms(&asked, &new)?;
+    let comment = printable_comment(&asked.comment.unwrap_or(comment));
+    let mut effects = None;
+    if is_tried {
+        let has_made_way = turn.take_if(|_| is_small(&new)).is_some();
+        effects = api
+            .require_little_loss([&old.config, &new], most_loss)
+            .await?;
+        if has_made_way {
+            turn = Some(api.reading.turn(from_file).await);
+        }
+    }
+    let mut outcome = api.replace(&old, &new, comment, terms).await?;
+    drop(turn);
+    outcome.effects = effects;
+    Ok(outcome)
+}
+
+/// Trying a change takes seconds. A `peer disable` need not wait for that, if a node has room for both.
+fn is_small(config: &Config) -> bool {
+    config.footprint.change_bytes() <= SMALL_CHANGE_BYTES
+}
+
+pub(super) async fn confirm(
+    State(api): State<Api>,
+    Query(asked): Query<Confirmation>,
+) -> Reply<Outcome> {
+    let old = api.in_force().await?;
+    old.check_confirmation(&asked)?;
+    let comment = format!("confirmed version {}", old.version);
+    api.replace(&old, &old.config, comment, USUAL).await
+}
+
+/// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the
+/// others try too, and the log takes only the first.
+pub(super) async fn roll_back_when_due(api: Api) {
+    let timer = Mutex::new(RollbackTimer::new(NodeId::of(&api.handle.name)));
+    let attempt = async || {
+        let view = api.glance().await?;
+        let running = api.running(&view.map).ok()?;
+        let is_due = view.time_left(&running)?.is_zero()
+            && lock(&timer).is_my_turn(
+                running.version,
+                view.status.leader,
+                view.map.in_service(),
+                now(),
+            );
+        if !is_due {
+            return None;
+        }
+        api.undo(&running).await.err()
+    };
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if let Some(error) = attempt().await {
+            warn!(%error, "cannot roll the configuration back yet");
+        }
+    }
+}

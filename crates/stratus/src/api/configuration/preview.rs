@@ -1,0 +1,234 @@
+//! What a change of configuration would do to routes, found by trying it on all that peers have sent.
+//!
+//! The node that is asked fetches the routes from the sessions' owners, and runs both configurations on
+//! them. So no other node has to read a file that may never come into force.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use config::Config;
+use control::resets::tightened;
+use node::observe::PeerInfo;
+use rib::SHARDS;
+use rib::inspect::{Counts, Findings, Kind, Preview};
+use tokio::time::Instant;
+
+use super::parsing::aside;
+use crate::api::model::{Effect, Effects, Example, PeerEffect};
+use crate::api::questions::Question;
+use crate::api::routes::tables::{TAKEOVER_TIME, Table, Whose, in_slices};
+use crate::api::{Api, Failure, peers};
+
+/// A change is refused if the table or some peer would lose more of its prefixes, unless that is allowed.
+pub(crate) const MOST_LOSS_PERCENT: u8 = 10;
+/// So few are no large loss, whatever their share.
+const SMALL_LOSS: u64 = 10;
+/// After this, the shards that have been tried stand for all. They are drawn by a hash of the prefix.
+const PREVIEW_TIME: Duration = Duration::from_secs(15);
+/// So many of each kind are shown.
+const EXAMPLES: usize = 9;
+
+impl Api {
+    /// None if the two configurations alone show that no route can change.
+    pub(crate) async fn preview(
+        &self,
+        [old, new]: [&Arc<Config>; 2],
+        most_loss_percent: u8,
+    ) -> Result<Option<Effects>, Failure> {
+        let both = (old.clone(), new.clone());
+        let is_needed =
+            move || Preview::is_needed(&both.0, &both.1) || !tightened(&both.0, &both.1).is_empty();
+        if !aside(is_needed).await? {
+            return Ok(None);
+        }
+        let (mut sessions, mut leaving) = (Vec::new(), BTreeSet::new());
+        let (all, mut filters) = (self.all_peers(TAKEOVER_TIME).await?, BTreeMap::new());
+        let map = self.view_again().await?.map;
+        for peer in all {
+            sessions.extend(peer.dialect.map(|dialect| (peer.address, dialect)));
+            let Some(session) = peer.session else {
+                continue;
+            };
+            if session.constrained {
+                let (owner, question) = (
+                    peers::owner(&map, peer.address)?,
+                    Question::Peer(peer.address),
+                );
+                let info: PeerInfo = self.ask(&map, owner, question).await?;
+                filters.extend(info.filter.map(|it| (peer.address, it)));
+            }
+            let is_cut_off = old.reaches(peer.address.into()) && !new.reaches(peer.address.into());
+            if is_cut_off || new.why_unfit(peer.address, &session.conduct).is_some() {
+                leaving.insert(peer.address);
+            }
+        }
+        let (both, quarantine) = ([old.clone(), new.clone()], map.quarantine.clone());
+        let facts = self.outside_facts().await?;
+        let begin = move || {
+            Preview::new(
+                both.each_ref(),
+                (&quarantine, &facts),
+                &sessions,
+                filters,
+                leaving,
+            )
+        };
+        let (mut preview, mut tried) = (aside(begin).await?, 0);
+        let deadline = Instant::now() + PREVIEW_TIME;
+        let mut pieces = self.pieces(Table::Received(Whose::All), &map);
+        while let Some((piece, shards)) = pieces.recv().await.transpose()? {
+            let batch = preview.batch(piece.excerpts, piece.last.as_ref());
+            let mut is_over = false;
+            (preview, _) = in_slices((preview, batch), |(preview, batch), pause| {
+                is_over = Instant::now() >= deadline;
+                is_over || preview.step(batch, pause)
+            })
+            .await?;
+            if is_over {
+                break;
+            }
+            tried = shards;
+        }
+        if tried == 0 {
+            return Err(Failure::unavailable(
+                "the policies are too slow for any part of the table to be tried in time",
+            ));
+        }
+        let mut effects = effects(&preview.finish(), tried, old);
+        effects.too_much_loss = too_much_loss(&effects, most_loss_percent);
+        Ok(Some(effects))
+    }
+
+    /// Fails unless `new` is known to lose no more than so much.
+    pub(crate) async fn require_little_loss(
+        &self,
+        configs: [&Arc<Config>; 2],
+        most_percent: u8,
+    ) -> Result<Option<Effects>, Failure> {
+        let effects = self.preview(configs, most_percent).await.map_err(|Failure(status, why)| {
+            let error = format!(
+                "nothing was changed, as the change could not be tried on the routes: {why}. To go \
+                 ahead without that, add --allow-loss"
+            );
+            Failure(status, error)
+        })?;
+        let Some(Effects {
+            too_much_loss: Some(loss),
+            examples,
+            ..
+        }) = &effects
+        else {
+            return Ok(effects);
+        };
+        let example = examples.iter().find(|it| it.kind == "lost");
+        let example = example.map(|it| format!(" For example {}, {}.", it.prefix, it.detail));
+        Err(Failure::conflict(format!(
+            "nothing was changed: {loss}.{} `stratus config diff` shows more; if this is meant, add \
+             --allow-loss",
+            example.unwrap_or_default()
+        )))
+    }
+}
+
+fn effects(findings: &Findings, tried_shards: usize, old: &Config) -> Effects {
+    let of_peer = |(address, counts): (IpAddr, Counts)| PeerEffect {
+        address,
+        group: (old.peer(address)).map_or(String::new(), |it| it.group.name.clone()),
+        effect: effect(counts),
+    };
+    let is_affected = |it: &PeerEffect| it.effect.gained + it.effect.lost + it.effect.changed > 0;
+    let of_kind = |(kind, name): (Kind, &str)| {
+        // A prefix that the table loses is lost by every peer, for the same reason.
+        let mut seen = BTreeSet::new();
+        let all = findings
+            .examples()
+            .filter(|it| it.kind == kind && seen.insert(&it.key));
+        Vec::from_iter(all.take(EXAMPLES).map(|it| Example {
+            kind: name.to_owned(),
+            prefix: it.key.to_string(),
+            peer: it.peer,
+            detail: it.detail.clone(),
+        }))
+    };
+    let kinds = [
+        (Kind::Lost, "lost"),
+        (Kind::Changed, "changed"),
+        (Kind::Gained, "gained"),
+    ];
+    Effects {
+        tried_percent: (100 * tried_shards / SHARDS).max(1),
+        table: effect(findings.table()),
+        peers: findings.peers().map(of_peer).filter(is_affected).collect(),
+        examples: kinds.into_iter().flat_map(of_kind).collect(),
+        too_much_loss: None,
+    }
+}
+
+fn effect(counts: Counts) -> Effect {
+    Effect {
+        before: counts.before as u64,
+        gained: counts.gained as u64,
+        lost: counts.lost as u64,
+        lost_to_own: counts.lost_to_own as u64,
+        changed: counts.changed as u64,
+    }
+}
+
+fn too_much_loss(effects: &Effects, most_percent: u8) -> Option<String> {
+    let is_over = |it: &Effect| {
+        let lost = it.lost - it.lost_to_own;
+        lost > SMALL_LOSS && 100 * lost > u64::from(most_percent) * it.before
+    };
+    let over = effects.peers.iter().filter(|it| is_over(&it.effect));
+    let (who, Effect { lost, before, .. }) = match over.max_by_key(|it| it.effect.lost) {
+        _ if is_over(&effects.table) => ("the table".to_owned(), effects.table),
+        Some(peer) => (peer.address.to_string(), peer.effect),
+        None => return None,
+    };
+    let of_what = match effects.tried_percent {
+        100 => format!("its {before} prefixes"),
+        _ => format!("the {before} of its prefixes that were tried"),
+    };
+    Some(format!(
+        "{who} would lose {lost} of {of_what}, which is over {most_percent}%"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn too_much_loss_is_that_of_the_table_or_of_any_one_peer() {
+        let losing = |lost: u64| Effect {
+            before: 1000,
+            gained: 500,
+            lost: lost + 50,
+            lost_to_own: 50,
+            changed: 0,
+        };
+        let verdict = |table, of_peer, most| {
+            let peer = PeerEffect {
+                address: [192, 0, 2, 1].into(),
+                group: String::new(),
+                effect: losing(of_peer),
+            };
+            let effects = Effects {
+                tried_percent: 100,
+                table: losing(table),
+                peers: vec![peer],
+                examples: Vec::new(),
+                too_much_loss: None,
+            };
+            too_much_loss(&effects, most).unwrap_or_default()
+        };
+        assert_eq!(verdict(100, 100, 10), "");
+        assert_eq!(verdict(900, 900, 90), "");
+        assert_eq!(verdict(10, 10, 0), "");
+        assert_ne!(verdict(0, 11, 0), "");
+        assert!(verdict(101, 101, 10).starts_with("the table"));
+        assert!(verdict(0, 101, 10).starts_with("192.0.2.1 would lose 151 of"));
+    }
+}

@@ -1,0 +1,91 @@
+//! Which sessions a change of configuration would end (P7).
+//!
+//! Two files tell most of that. But a limit that is tightened ends only the sessions that are past
+//! it, and only their owners know which those are.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{NodeId, SLOTS};
+use config::{Config, Diff, Reset};
+use control::resets::{Holdings, Tally, at_risk_without, tightened, unfit, why_short};
+use node::observe::{PeerInfo, Stats};
+use tokio::time::Instant;
+
+use super::parsing::aside;
+use crate::api::questions::{DEAD_NODE_TIMEOUT, Question};
+use crate::api::{Api, Failure};
+
+impl Api {
+    /// The difference, with the running sessions that `new` does not allow.
+    pub(crate) async fn diff(&self, old: &Arc<Config>, new: &Arc<Config>) -> Result<Diff, Failure> {
+        let both = (old.clone(), new.clone());
+        let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
+        if !tightened(old, new).is_empty() {
+            let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?;
+            (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
+            diff.resets.sort_by_key(|reset| reset.peers);
+        }
+        let imports_anew = old.import_fingerprint() != new.import_fingerprint();
+        if imports_anew || !diff.resets.is_empty() {
+            let risk = why_short(new, &diff, imports_anew, self.holdings().await?);
+            risk.into_iter().for_each(|it| diff.add_risk(old, it));
+        }
+        Ok(diff)
+    }
+
+    /// Whose sessions may end for memory when that of `peer` does. A slow node does not hold this up for long.
+    pub(crate) async fn at_risk_without(&self, config: &Config, peer: IpAddr) -> Vec<Reset> {
+        let holdings = tokio::time::timeout(DEAD_NODE_TIMEOUT, self.holdings()).await;
+        at_risk_without(config, peer, holdings.ok().and_then(Result::ok).flatten())
+    }
+
+    /// Those of each node, so with each route once, however many copies it has. None if the routes of
+    /// some slot are not known, even after a takeover's time.
+    pub(crate) async fn holdings(&self) -> Result<Option<Vec<Holdings>>, Failure> {
+        let deadline = Instant::now() + DEAD_NODE_TIMEOUT;
+        loop {
+            let map = self.view().await?.map;
+            let poll = self.ask_all(&map, Question::Holdings).await;
+            if poll.known_slots(&map).len() == SLOTS {
+                return Ok(Some(
+                    poll.answers.into_iter().map(|(_, (it, _))| it).collect(),
+                ));
+            }
+            if Instant::now() >= deadline {
+                return Ok(None);
+            }
+            tokio::time::sleep(node::TICK).await;
+        }
+    }
+
+    /// Of the nodes that answer, which is near enough for a forecast.
+    pub(crate) async fn all_stats(&self) -> Result<Vec<(NodeId, Stats)>, Failure> {
+        let map = self.view().await?.map;
+        let poll = self.ask_all::<(_, Vec<cluster::SlotId>)>(&map, Question::Stats);
+        let answers = poll.await.answers.into_iter();
+        Ok(answers.map(|(node, (stats, _))| (node, stats)).collect())
+    }
+
+    /// Fails rather than leave a session out.
+    pub(crate) async fn all_peers(&self, patience: Duration) -> Result<Vec<PeerInfo>, Failure> {
+        // A slot that is on the move is asked for again, for as long as the caller can wait.
+        let (deadline, mut tally) = (Instant::now() + patience, Tally::default());
+        loop {
+            let map = self.view().await?.map;
+            let poll = self.ask_all(&map, Question::PeersOfSlots).await;
+            (poll.answers.into_iter()).for_each(|(_, (peers, slots))| tally.add(peers, slots));
+            if let Some(peers) = tally.take_if_complete() {
+                return Ok(peers);
+            }
+            if Instant::now() >= deadline {
+                return Err(Failure::unavailable(
+                    "some sessions are moving, or their node does not answer, and this must take \
+                     account of them all; try again",
+                ));
+            }
+            tokio::time::sleep(node::TICK).await;
+        }
+    }
+}

@@ -1,0 +1,537 @@
+//! Listing and searching routes.
+//!
+//! A listing is read a page at a time, and the next page only when the client has taken the last,
+//! so a million routes cost no more memory than two thousand. It is therefore not a snapshot, and
+//! sorted only within each shard.
+
+use std::collections::{HashMap, HashSet, hash_map::Entry};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::task::Poll;
+
+use axum::extract::{Query, State};
+use axum::response::Response;
+use bgp::{Attributes, Dialect, Family, Key};
+use bytes::Bytes;
+use config::{Config, Policy, Search};
+use futures_util::stream;
+use node::Threads;
+use node::observe::{PAGE_BYTES, PeerInfo, ROUTE_BYTES, RawRoute};
+use rib::inspect::{Excerpt, Importer, Keys, Outbound, Row, Window, class_of, destination};
+use rib::{Decision, UpdateGroups};
+
+use super::lookup::Lookup;
+use super::tables::{self, Piece, Whose, following, in_slices};
+use super::{PAUSE_PER_PAGE, json_lines, parse, readable, streamed, too_long};
+use crate::api::model::{Match, Route, RouteQuery};
+use crate::api::peers::quarantine::show_guarded;
+use crate::api::questions::Question;
+use crate::api::{Api, Failure, peers};
+use crate::heap;
+
+const NO_RULES: &str = "this node is still copying the Loc-RIB, or this peer's routes wait for a change of policy; try again";
+const CHANGING: &str = "a change of the configuration has not reached every prefix yet; try again";
+
+/// Which table is listed.
+enum Table {
+    Best,
+    /// What one peer has sent, or all.
+    Received(Option<IpAddr>, Import),
+    Sent(IpAddr, Dialect, Option<rib::TargetFilter>),
+    Withheld(IpAddr, Dialect, Option<rib::TargetFilter>),
+}
+
+/// What import must have made of a route for it to be listed.
+#[derive(Clone, Copy, PartialEq)]
+enum Import {
+    Anything,
+    Accepted,
+    Refused,
+}
+
+struct Listing {
+    table: Table,
+    search: Search,
+    within: Option<Lookup>,
+    validity: Option<config::Validity>,
+}
+
+/// The rules that make the routes of a listing from a piece of its table.
+enum Rules {
+    Best,
+    Received,
+    Import(Box<Importer>, Arc<Config>, Import),
+    /// With the export policy, unless the table has decisions of several versions.
+    Sent(
+        IpAddr,
+        Option<rib::TargetFilter>,
+        Arc<UpdateGroups>,
+        Option<Arc<Policy>>,
+    ),
+    Withheld(IpAddr, Outbound),
+}
+
+/// A route's attributes as they are listed, and the reason for its refusal.
+type Shown = (Vec<u8>, Option<String>);
+
+/// One page in the making.
+struct Page<'a> {
+    listing: &'a Listing,
+    rules: Rules,
+    /// With our own AS.
+    facts: (Arc<rib::Facts>, u32),
+    /// The rows that are yet to be looked at, the lowest key last, each with the number of its excerpt.
+    rows: Vec<(usize, &'a Row)>,
+    /// What is listed of each set of each excerpt, by family and class.
+    known: HashMap<(usize, u32, Family, u64), Option<Shown>, foldhash::fast::RandomState>,
+    /// The same for decisions of which a peer is sent nothing that is wanted, by the shape of the NLRI too.
+    barren: HashSet<(u32, Family, u64, u32), foldhash::fast::RandomState>,
+    scratch: Attributes,
+    routes: Vec<(RawRoute, Option<String>)>,
+    bytes: usize,
+    /// The key that was looked at last, and `bytes` before it.
+    key: Option<(&'a Key, usize)>,
+    failure: Option<Failure>,
+}
+
+impl<'a> Page<'a> {
+    /// Returns false if it must go on.
+    fn fill(&mut self, piece: &'a Piece, is_time_to_pause: &dyn Fn() -> bool) -> bool {
+        while let Some(&(number, row)) = self.rows.last() {
+            guard::progress();
+            if self.key.is_none_or(|(key, _)| *key != row.key) {
+                if self.bytes >= PAGE_BYTES {
+                    return true;
+                }
+                self.key = Some((&row.key, self.bytes));
+            }
+            let (likeness, listed) = (self.export_likeness(row), self.routes.len());
+            if likeness.is_some_and(|it| self.barren.contains(&it)) {
+                self.rows.pop();
+                // Finding a class is all that this has taken.
+                match self.rows.len().is_multiple_of(64) && is_time_to_pause() {
+                    true => return false,
+                    false => continue,
+                }
+            }
+            match self.add(number, &piece.excerpts[number], row) {
+                Ok(Poll::Ready(())) => drop(self.rows.pop()),
+                Ok(Poll::Pending) => return false,
+                Err(failure) => self.failure = Some(failure),
+            }
+            self.barren
+                .extend(likeness.filter(|_| self.routes.len() == listed));
+            // The paths of one key are shown whole or not at all, and as text they take up to sixteen times as much.
+            if self.bytes - self.key.map_or(0, |it| it.1) > heap::budget_bytes() / 128 {
+                self.failure = Some(too_long(&row.key));
+            }
+            if self.failure.is_some() {
+                return true;
+            }
+            if is_time_to_pause() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Equal for routes that export treats alike.
+    fn export_likeness(&self, row: &Row) -> Option<(u32, Family, u64, u32)> {
+        let policy = match &self.rules {
+            _ if self.listing.validity.is_some() => return None,
+            Rules::Sent(.., policy) => policy.as_ref()?,
+            Rules::Withheld(_, rules) => &rules.group.export,
+            _ => return None,
+        };
+        Some((
+            row.set,
+            row.key.family(),
+            class_of(&row.key, policy),
+            row.nlri.shape(),
+        ))
+    }
+
+    fn add(&mut self, number: usize, excerpt: &Excerpt, row: &Row) -> Result<Poll<()>, Failure> {
+        let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
+        let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
+        let ((facts, own_asn), validity) = (&self.facts, self.listing.validity);
+        let mut list = |labels, from, (attrs, reason): Shown| {
+            if validity.is_some() && facts.validity(destination(key), &attrs, *own_asn) != validity
+            {
+                return;
+            }
+            self.bytes += ROUTE_BYTES + attrs.len();
+            let key = key.clone();
+            (self.routes).push((
+                RawRoute {
+                    key,
+                    labels,
+                    from,
+                    attrs,
+                },
+                reason,
+            ));
+        };
+        let best = || Decision::from_bytes(bytes).ok().and_then(Decision::best);
+        let likeness = |class| (number, row.set, key.family(), class);
+        match &mut self.rules {
+            Rules::Best => {
+                let Some(path) = best() else {
+                    return Ok(Poll::Ready(()));
+                };
+                let shown = (self.known.entry(likeness(0))).or_insert_with(|| {
+                    matches(path.source, path.attrs).then(|| (path.attrs.to_vec(), None))
+                });
+                if let Some(shown) = shown {
+                    list(excerpt.decided(row).labels(), path.source, shown.clone());
+                }
+            }
+            Rules::Received => {
+                let from = excerpt.source(row).address;
+                let shown = (self.known.entry(likeness(0)))
+                    .or_insert_with(|| matches(from, bytes).then(|| (bytes.to_vec(), None)));
+                if let Some(shown) = shown {
+                    list(row.nlri.labels(key), from, shown.clone());
+                }
+            }
+            Rules::Import(importer, config, wanted) => {
+                let (source, from) = (excerpt.source(row), excerpt.source(row).address);
+                let class = (config.peer(from))
+                    .map_or(0, |it| importer.class_of(key, bytes, &it.group.import));
+                if let Entry::Vacant(place) = self.known.entry(likeness(class)) {
+                    let Poll::Ready(outcome) = importer.run((source, key, bytes), |_| {}) else {
+                        return Ok(Poll::Pending);
+                    };
+                    let shown = match (outcome, *wanted) {
+                        (Ok(it), Import::Accepted) => {
+                            matches(from, &it.attrs).then_some((it.attrs, None))
+                        }
+                        (Err(refusal), Import::Refused) => matches(from, bytes)
+                            .then(|| (bytes.to_vec(), Some(importer.describe(source, refusal)))),
+                        _ => None,
+                    };
+                    place.insert(shown);
+                }
+                if let Some(shown) = &self.known[&likeness(class)] {
+                    list(row.nlri.labels(key), from, shown.clone());
+                }
+            }
+            // No table is kept of what each peer was sent, so the export rules are run again.
+            Rules::Sent(peer, filter, groups, _) => {
+                let Some(best) = best() else {
+                    return Ok(Poll::Ready(()));
+                };
+                let preview =
+                    || groups.preview_under(filter.as_ref(), *peer, &excerpt.decided(row));
+                let sent = show_guarded((key, best.source, best.attrs), preview);
+                for path in sent.map_err(Failure::bug)? {
+                    if matches(path.source, &path.attrs) {
+                        list(path.labels, path.source, (path.attrs, None));
+                    }
+                }
+            }
+            Rules::Withheld(peer, rules) => {
+                let decided = excerpt.decided(row);
+                for (path, nlri) in decided.ranking(rules.takes(key.family())) {
+                    if !rules.is_own(*peer, key, &path)
+                        && matches(path.source, path.attrs)
+                        && let Err(withheld) = rules.judge(key, &nlri, &path)
+                    {
+                        let reason = rules.describe(key.family(), withheld);
+                        list(
+                            nlri.labels(key),
+                            path.source,
+                            (path.attrs.to_vec(), Some(reason)),
+                        );
+                    }
+                }
+            }
+        }
+        Ok(Poll::Ready(()))
+    }
+}
+
+impl Listing {
+    fn of(table: Table, query: &RouteQuery) -> Result<Listing, Failure> {
+        type Add = fn(&mut Search, &str) -> Result<(), String>;
+        let families = query.family.clone().filter(|it| it != "all");
+        let conditions: [(_, Add); 8] = [
+            (&families, Search::families),
+            (&query.rd, Search::rd),
+            (&query.route_target, Search::route_target),
+            (&query.route_type, Search::route_type),
+            (&query.community, Search::communities),
+            (&query.as_path, Search::as_path),
+            (&query.next_hop, Search::next_hop),
+            (&query.peer, Search::peer),
+        ];
+        let mut search = Search::default();
+        for (text, add) in conditions {
+            (text.iter().try_for_each(|it| add(&mut search, it))).map_err(Failure::invalid)?;
+        }
+        Ok(Listing {
+            table,
+            search,
+            within: None,
+            validity: query.rpki,
+        })
+    }
+
+    fn wants(&self, key: &Key) -> bool {
+        self.within.as_ref().is_none_or(|it| it.finds(key))
+            && self.search.matches_key(|| destination(key))
+    }
+
+    /// The default routes that we originate for the peer whose routes are listed, if `keys` begin with them.
+    fn own_defaults(&self, config: &Config, keys: &Keys) -> Vec<(RawRoute, Option<String>)> {
+        let Table::Sent(peer, dialect, _) = self.table else {
+            return Vec::new();
+        };
+        let rules = (config.peer(peer)).map(|it| Outbound::new(config, &it.group, &dialect));
+        let of_family = |family| {
+            let (key, from) = (
+                rib::inspect::own_key(family)?,
+                config.router.address_for(peer)?,
+            );
+            let attrs = rules.as_ref()?.own_default(&key)?.to_vec();
+            let is_due = match keys {
+                Keys::One(one) => *one == key,
+                Keys::After(shards, after) => shards.start == 0 && after.is_none(),
+            };
+            let is_listed = is_due
+                && self.wants(&key)
+                && self
+                    .search
+                    .matches(from, &attrs, &mut Attributes::default());
+            is_listed.then_some((
+                RawRoute {
+                    key,
+                    labels: Vec::new(),
+                    from,
+                    attrs,
+                },
+                None,
+            ))
+        };
+        dialect.families.iter().filter_map(of_family).collect()
+    }
+
+    /// One that lists most routes reads no more than a page at a time.
+    fn window(&self, keys: Keys, nodes: usize) -> Window {
+        let mut window = tables::window(keys, nodes);
+        let lists_most = matches!(
+            self.table,
+            Table::Best | Table::Received(Some(_), Import::Anything) | Table::Sent(..)
+        );
+        if lists_most && self.search.is_empty() && self.within.is_none() && self.validity.is_none()
+        {
+            window.most_routes = PAGE_BYTES / ROUTE_BYTES;
+            window.most_bytes = window.most_bytes.min(PAGE_BYTES);
+        }
+        window
+    }
+}
+
+impl Api {
+    async fn table(&self, query: &RouteQuery) -> Result<Table, Failure> {
+        let import = match (query.all, query.refused) {
+            (true, true) => return Err(Failure::invalid("give `all` or `refused`, not both")),
+            (true, false) => Import::Accepted,
+            (false, true) => Import::Refused,
+            (false, false) => Import::Anything,
+        };
+        if query.to.is_some() && (query.from.is_some() || query.all) {
+            return Err(Failure::invalid("`to` goes with neither `from` nor `all`"));
+        }
+        let view = self.view().await?;
+        let Some(peer) = query.from.or(query.to) else {
+            return match import {
+                Import::Anything => self.await_table(&view).await.map(|()| Table::Best),
+                _ => Ok(Table::Received(None, import)),
+            };
+        };
+        if query.to.is_some() {
+            self.await_table(&view).await?;
+        }
+        let owner = peers::owner(&view.map, peer)?;
+        let info: PeerInfo = self.ask(&view.map, owner, Question::Peer(peer)).await?;
+        let is_restarting = info.session.is_some_and(|it| it.state == "restarting");
+        match (query.from, info.dialect) {
+            (Some(_), dialect) if dialect.is_some() || is_restarting => {
+                Ok(Table::Received(Some(peer), import))
+            }
+            (None, Some(dialect)) if query.refused => {
+                Ok(Table::Withheld(peer, dialect, info.filter))
+            }
+            (None, Some(dialect)) => Ok(Table::Sent(peer, dialect, info.filter)),
+            _ => Err(no_session(peer)),
+        }
+    }
+
+    async fn read(
+        &self,
+        listing: &Listing,
+        keys: Keys,
+        (map, facts): (&cluster::Map, &Arc<rib::Facts>),
+    ) -> Result<(Piece, Rules), Failure> {
+        let (config, mut window) = (
+            self.running(map)?.config.clone(),
+            listing.window(keys.clone(), 1),
+        );
+        Ok(match listing.table {
+            Table::Best => (self.decisions(window).await?, Rules::Best),
+            Table::Received(peer, import) => {
+                if peer.is_none() {
+                    window = listing.window(keys, map.in_service().count());
+                }
+                let importer = || Box::new(Importer::new(&config, &map.quarantine, facts));
+                let rules = match import {
+                    Import::Anything => Rules::Received,
+                    _ => Rules::Import(importer(), config.clone(), import),
+                };
+                (
+                    self.received(peer.map_or(Whose::All, Whose::Peer), window)
+                        .await?,
+                    rules,
+                )
+            }
+            Table::Sent(peer, dialect, ref filter) => {
+                // During a change of policy, the rules fit only the decisions of the same moment.
+                let read = move |worker: &mut node::Worker, _| {
+                    (worker.export_rules(peer, &dialect)).zip(worker.decisions(window))
+                };
+                let read = self.handle.on_worker(Threads::LOG, read).await?;
+                let (groups, excerpt) = read.ok_or_else(|| Failure::unavailable(NO_RULES))?;
+                let rules =
+                    (config.peer(peer)).map(|it| Outbound::new(&config, &it.group, &dialect));
+                let rules = rules.filter(|it| it.fingerprint() == groups.fingerprint());
+                let policy = rules.map(|it| it.group.export.clone());
+                (
+                    Piece::of(vec![excerpt])?,
+                    Rules::Sent(peer, filter.clone(), groups, policy),
+                )
+            }
+            Table::Withheld(peer, dialect, ref filter) => {
+                if !self.has_reached(map.policy_version).await {
+                    return Err(Failure::unavailable(CHANGING));
+                }
+                let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
+                let rules = Rules::Withheld(
+                    peer,
+                    Outbound::new(&config, group, &dialect).under(filter.clone()),
+                );
+                (self.decisions(window).await?, rules)
+            }
+        })
+    }
+
+    /// The first page of `keys` as text, and the keys that follow.
+    async fn page(&self, listing: &Listing, keys: Keys) -> Result<(Bytes, Option<Keys>), Failure> {
+        let _turn = self.listing.lock().await;
+        let map = self.view_again().await?.map;
+        let needs_facts = listing.validity.is_some()
+            || matches!(
+                listing.table,
+                Table::Received(_, Import::Accepted | Import::Refused)
+            );
+        let facts = match needs_facts {
+            true => self.outside_facts().await?,
+            false => Arc::default(),
+        };
+        let (piece, rules) = self.read(listing, keys.clone(), (&map, &facts)).await?;
+        let all = piece.excerpts.iter().enumerate();
+        let all = all.flat_map(|(number, it)| it.rows.iter().map(move |row| (number, row)));
+        let mut rows =
+            Vec::from_iter(all.filter(|(_, it)| piece.covers(&it.key) && listing.wants(&it.key)));
+        rows.sort_unstable_by(|(_, a), (_, b)| (&b.key, b.path_id).cmp(&(&a.key, a.path_id)));
+        let page = Page {
+            listing,
+            rules,
+            rows,
+            facts: (facts, self.running(&map)?.config.router.asn),
+            known: HashMap::default(),
+            barren: HashSet::default(),
+            scratch: Attributes::default(),
+            routes: listing.own_defaults(&self.running(&map)?.config, &keys),
+            bytes: 0,
+            key: None,
+            failure: None,
+        };
+        let page = in_slices(page, |page, pause| page.fill(&piece, pause)).await?;
+        page.failure.map_or(Ok(()), Err)?;
+        let last = match page.rows.is_empty() {
+            true => piece.last.clone(),
+            false => page.key.map(|(key, _)| key.clone()),
+        };
+        if last.is_some() {
+            tokio::time::sleep(PAUSE_PER_PAGE).await;
+        }
+        let shown = |(route, reason)| {
+            Some(Route {
+                reason,
+                ..readable(&route)?
+            })
+        };
+        Ok((
+            json_lines(page.routes.into_iter().filter_map(shown)),
+            following(&keys, piece.routes(), last),
+        ))
+    }
+}
+
+fn no_session(peer: IpAddr) -> Failure {
+    Failure::not_found(format!("{peer} has no established session"))
+}
+
+pub(crate) async fn list(
+    State(api): State<Api>,
+    Query(query): Query<RouteQuery>,
+) -> Result<Response, Failure> {
+    let mut listing = Listing::of(api.table(&query).await?, &query)?;
+    listing.within = query.prefix.as_deref().and_then(Lookup::of_mac);
+    if listing.within.is_some() {
+        return Ok(every_shard(api, listing));
+    }
+    let is_of_services = [
+        &query.family,
+        &query.rd,
+        &query.route_target,
+        &query.route_type,
+    ]
+    .iter()
+    .any(|it| it.is_some());
+    let asked = query.prefix.as_deref().map(parse).transpose()?;
+    let asked = asked.map(|(key, implied)| (key, query.matching.unwrap_or(implied)));
+    let candidates = match asked {
+        Some((key @ (Key::Ipv4(_) | Key::Ipv6(_)), matching)) if is_of_services => {
+            listing.within = key.prefix().map(|it| Lookup::Prefix(it, matching));
+            return Ok(every_shard(api, listing));
+        }
+        Some((key, Match::Exact)) => vec![key],
+        Some((key, Match::Longest)) => key.covering(),
+        _ => {
+            listing.within = asked.map(|(key, _)| Lookup::Inside(key));
+            return Ok(every_shard(api, listing));
+        }
+    };
+    let mut lines = Bytes::new();
+    for key in candidates {
+        (lines, _) = api.page(&listing, Keys::One(key)).await?;
+        if !lines.is_empty() {
+            break;
+        }
+    }
+    Ok(streamed("application/x-ndjson", stream::iter([Ok(lines)])))
+}
+
+fn every_shard(api: Api, listing: Listing) -> Response {
+    let start = (api, listing, Some(Keys::After(0..1, None)));
+    let pages = stream::try_unfold(start, async |(api, listing, keys)| {
+        let Some(keys) = keys else {
+            return Ok(None);
+        };
+        let (lines, next) = api.page(&listing, keys).await?;
+        Ok(Some((lines, (api, listing, next))))
+    });
+    streamed("application/x-ndjson", pages)
+}
