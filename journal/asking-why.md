@@ -24,7 +24,7 @@ Excerpts also replaced the pages of plain listings, so there is one way to read 
 
 ## What it costs
 
-[The manual](../docs/operating.md#how-long-they-take) has each command's time. A search with `--to` first ran export for each of 1.1 million routes, and took 1.1 to 1.4 s. Skipping the routes of a decision and class that has
+[The manual](#how-long-the-commands-take) has each command's time. A search with `--to` first ran export for each of 1.1 million routes, and took 1.1 to 1.4 s. Skipping the routes of a decision and class that has
 already given nothing brought that to 0.22 to 0.27 s.
 
 One prefix was changed every 15 ms or so, and timed from an upstream to a client, while the client's node was asked without a pause. Three nodes shared four cores of a busy machine, with 3.3 million paths. Three alternating runs of 5 s each:
@@ -42,3 +42,19 @@ Left to do: an Adj-RIB-In is fetched in 256 round trips, one after another, whic
 The preview's cache of export's results was first keyed by the rules' fingerprint, with zero for the table. A peer that a change leaves with no family also has zero, and so seemed to keep its routes.
 
 `inspect/tests.rs` holds the preview's numbers against real shards and real export under both configurations. `answers_match_the_wire.py` holds them against what clients then receive, while a node dies.
+
+## How long the commands take
+
+Three upstreams with the same prefixes, on three nodes that share four cores of a busy AMD EPYC, so the figures are rough. `PREFIXES=1100000 testing/cases/answers_match_the_wire.py` repeats the first two columns.
+
+| | 12,000 prefixes | 1.1 million | the same, with a round trip of 30 ms between nodes |
+| --- | --- | --- | --- |
+| `why` | 0.01 s | 0.01 s | |
+| a search of the best paths, or with `--to` | 0.02 s | 0.15 to 0.3 s | |
+| a search with `--from` | 0.03 s | 0.5 s | 9 s, unless its owner is asked |
+| a search with `--all` or `--refused` | 0.08 s | 1.8 s | |
+| `show peer` | 0.03 s | 0.2 to 0.6 s | 9 s, likewise |
+| `show policy` | 0.07 s | 1.2 s | |
+| `config diff` | 0.1 s | 3.4 s; 6.7 s with 20 more export policies | 12 s |
+
+A lookup by route distinguisher, route target, plain prefix or MAC took 0.24 to 0.38 s among 500,000 VPN routes, in one run on three cores.

@@ -88,7 +88,7 @@ The largest is that of 207: while a flood fills a link between nodes, a returnin
 ## Formats and the protocol
 
 **A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5 and then to 6, and `oldest` is 6 too, so old and new nodes do not link.
-[All must be stopped](../docs/deployment.md#adding-replacing-and-upgrading-nodes), which ends every session. The disk's format went from 2 to 3 and then to 4.
+[All must be stopped](../docs/upgrade.md), which ends every session. The disk's format went from 2 to 3 and then to 4.
 Formats 2 and 3 are still read, but an earlier release takes a later format for a corrupt file.
 
 | what changed in version 5 | how, and for which bug |

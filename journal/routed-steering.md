@@ -76,3 +76,22 @@ and their holder died meanwhile. A sole copy no longer waits.
 
 The lab's check that a cut-off node falls silent knows nodes by their MAC, which a rack's router hides.
 Under `routed` it could not have failed. It now listens at those routers too.
+
+## The rules of ingress failover, as built
+
+The code calls an ingress failover a trial.
+
+Probes miss a fault that picks out the peers' packets, such as a wrong ACL. So when a peer falls silent, or its data stays missing while its ACKs arrive, the rack by which it
+came in withdraws after 2 to 3 s: for 5 s, or for 20 s if the peer is then heard. `show cluster` calls the rack's nodes suspected meanwhile, and faulty once the peer is heard. Until a minute after such a trial they are not counted on, so the last other rack cannot be drained unforced. The last rack that announces withdraws only once the others are back.
+
+A peer that has died looks the same. So after a trial that did not help, the next within 20 minutes begins that soon only for two peers, or for one whose ACKs arrive or that fell silent as the rack came back.
+Any other peer waits until three quarters of its hold time, less 9 s, have passed. So each silent death does bring a trial. In 20 minutes one peer can have only two racks tried.
+From the fourth in a row each trial lasts twice as long as the one before, up to 21 minutes, and every 320 s without one take a doubling back. A rack comes back at once if it is needed, and a node if it is restarted.
+
+A rack that has lost one IP version goes on announcing the other. If a peer then falls silent, it withdraws that too, but only while two other racks have no proven fault.
+That is beside the two racks that the peer can have tried. It comes back when it is repaired, or if two peers are silent when it has been away for 2.5 s, as the other racks may be deaf.
+One silence brings it back only once. After every three returns the next takes twice as many peers, and every 320 s one return is forgotten.
+More than half of the peers of that IP version always suffice, so only such a majority can have this route flap every few seconds.
+
+Nodes count as one rack if they have the same `zone`, and one names all the other's routers, or a third node those of both.
+Under `link`, a trial moves a node's ingress addresses for 5 s, or for 20 s if that helped or no peer is connected. A failed path counts as repaired once 16 probes in a row have arrived.

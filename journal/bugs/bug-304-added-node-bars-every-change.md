@@ -18,4 +18,4 @@ Our first fix let half of the disks confirm any change, and a tester lost one wi
 
 **Why no other change can pass.** Any three of four nodes must form the cluster with the last confirmed change, although one of their disks is bad. A change on only two disks is lost if one of those is off and the other is the bad one.
 So it must be refused, as when two of four have died. The case passes: the addition can be undone, and the next change is then made.
-No promise is broken by that. [Deployment](../../docs/deployment.md#adding-replacing-and-upgrading-nodes) says "If an addition leaves only half of the nodes in service, no change can be saved until one more runs", and names the way out.
+No promise is broken by that. [Deployment](../../docs/operating.md#adding-a-node) says "If an addition leaves only half of the nodes in service, no change can be saved until one more runs", and names the way out.

@@ -43,20 +43,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Nodes that {{ $labels.instance }} hears on only one of two paths: {{ $value }}"
-          runbook: docs/deployment.md#a-second-path-between-nodes
+          runbook: docs/runbook.md#a-path-between-nodes-has-failed
       - alert: StratusWayBroken
         expr: stratus_way_broken_seconds > 60
         labels: { severity: warning }
         annotations:
           summary: "Full-size IPv{{ $labels.ip }} packets from {{ $labels.from }} do not reach {{ $labels.instance }} by way of the {{ $labels.via }}"
-          runbook: docs/runbook.md#a-way-is-broken
+          runbook: docs/runbook.md#data-path-failure
       - alert: StratusSessionsDetoured
         expr: avg_over_time(stratus_detoured_sessions[5m]) > 0.5
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "Sessions of {{ $labels.instance }} keep stalling, and go by a standby"
-          runbook: docs/runbook.md#a-way-is-broken
+          runbook: docs/runbook.md#data-path-failure
       - alert: StratusSessionsShortOfCopies
         expr: sum by (job) (stratus_sessions_short_of_copies) > 0
         for: 2m
