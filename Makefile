@@ -8,7 +8,7 @@ audit:
 	@$(MAKE) --no-print-directory build
 	testing/audit/run $(PARTS)
 
-# Rewrites docs/performance.md, which says what SETS and MINUTES can be. All of it takes about an hour.
+# Rewrites docs/performance.md, which says what SETS and MINUTES can be. All of it takes about four hours.
 bench:
 	@scripts/need.sh bench
 	@$(MAKE) --no-print-directory build

@@ -1,30 +1,39 @@
-"""The results file: one line of JSON for each run.
-
-A measurement is known by its label. Its runs add up while the code and the machine stay the same,
-so repeating a run never hides a bad one. Its first run of other code, or on another machine,
-replaces them all, so no median mixes two commits.
-"""
+"""The record of a run, and the file that keeps every record."""
 
 import json
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-RESULTS = ROOT / "docs/performance/results.jsonl"
+FILE = ROOT / "docs/performance/results.jsonl"
 
 
-def read():
-    lines = RESULTS.read_text().splitlines() if RESULTS.exists() else []
-    return [json.loads(line) for line in lines]
+@dataclass
+class Record:
+    scenario: str
+    program: str
+    commit: str
+    seed: int
+    took_s: int = 0
+    # How long the processors of a virtual machine waited for their host, all together.
+    steal_s: int = 0
+    # "passed", or else "cut off" or "failed" with a colon and the detail.
+    verdict: str = ""
+    sessions_lost: int | None = None
+    peak_mib: int | None = None
+    phases: dict[str, dict[str, float]] = field(default_factory=dict)
+
+    def line(self) -> str:
+        return json.dumps(asdict(self), separators=(",", ":"))
 
 
-def sitting(result):
-    """The commit is that of the lab, and of Stratus unless the label names another program."""
-    return result["commit"], result["machine"]
+def append(record: Record) -> None:
+    with FILE.open("a") as file:
+        print(record.line(), file=file)
 
 
-def keep(new):
-    kept = [old for old in read() if old["label"] != new["label"] or sitting(old) == sitting(new)]
-    ordered = sorted([*kept, new], key=lambda result: (result["label"], result["seed"]))
-    draft = RESULTS.with_suffix(".new")
-    draft.write_text("".join(json.dumps(r, separators=(",", ":")) + "\n" for r in ordered))
-    draft.replace(RESULTS)
+def current() -> list[Record]:
+    """For each scenario and program, all runs of the commit that was measured last."""
+    records = [Record(**json.loads(line)) for line in FILE.read_text().splitlines()]
+    last = {(it.scenario, it.program): it.commit for it in records}
+    return [it for it in records if it.commit == last[it.scenario, it.program]]
