@@ -522,6 +522,10 @@ impl<'a> World<'a> {
         }
         self.ask_for_refresh(0);
         for pulls in 0.. {
+            // A session that has ended meanwhile begins again, and End-of-RIB rightly waits for its memberships.
+            if self.sessions[0].client.owes_memberships {
+                self.change_memberships(0, true);
+            }
             let Session {
                 client, replicas, ..
             } = &self.sessions[0];
