@@ -233,7 +233,10 @@ impl Pull<'_> {
     /// Sends the routes that have changed after an index out of their turn. Each splits its range.
     fn overtake(&mut self, lane: &mut Lane<'_>, after: LogIndex) {
         let source = lane.source;
-        if source.changed() <= after || lane.holds.ranges.only() == Some(lane.now) {
+        // A page with a hole is encoded for that peer alone.
+        let (now, is_slow) = (lane.now, self.pace.is_slow);
+        let is_overtaken = |view: View| view != now && (is_slow || !view.is_empty());
+        if source.changed() <= after || !lane.holds.ranges.views().any(is_overtaken) {
             return;
         }
         for place in source.places_changed(after) {
@@ -244,7 +247,9 @@ impl Pull<'_> {
             {
                 return;
             }
-            self.advance_all(lane, place);
+            if is_overtaken(lane.holds.ranges.at(place.start)) {
+                self.advance_all(lane, place);
+            }
         }
     }
 

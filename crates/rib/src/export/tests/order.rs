@@ -22,6 +22,26 @@ fn small_changes_overtake_a_first_table_wherever_they_lie() {
 }
 
 #[test]
+fn a_quick_first_table_is_overtaken_only_where_it_has_been() {
+    let (mut bench, mut peer) = (Bench::loaded(1000), Peer::new(1));
+    let quick = Pace {
+        is_slow: false,
+        ..ONE_STEP
+    };
+    bench.pull(&mut peer, quick);
+    bench.tidy(&[&peer]);
+    let sent = announced(&peer.take())[0];
+    let unsent = (0..1000).map(prefix).filter(|&it| peer.med(it).is_none());
+    let changed = Vec::from_iter(unsent.step_by(300).chain([sent]));
+    bench.decide(changed.iter().map(|&it| (it, path(SOURCE, 0, 1))));
+    bench.pull(&mut peer, quick);
+    assert_eq!(peer.med(sent), Some(1));
+    assert_eq!(peer.holds.pins().count(), 1);
+    bench.drain(&mut peer);
+    assert!(changed.iter().all(|&it| peer.med(it) == Some(1)));
+}
+
+#[test]
 fn routes_that_have_overtaken_a_backlog_leave_the_rest_packed() {
     let mut bench = Bench::loaded(1000);
     let mut peer = bench.joined(Peer::new(1));

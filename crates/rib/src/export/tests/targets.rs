@@ -132,6 +132,7 @@ fn a_slow_peer_stays_on_the_chain_in_a_load_but_not_in_churn_or_if_memory_is_sho
         ask(&mut peer, 0..1000);
         bench.drain(&mut peer);
         let pace = Pace {
+            is_slow: true,
             room_bytes: 1,
             step_bytes: 1,
             oldest: crate::LogIndex(0),

@@ -479,6 +479,7 @@ impl<'a> World<'a> {
             room_bytes: *[1, 1, 300, usize::MAX].choose(rng).unwrap(),
             step_bytes: *[400, usize::MAX, usize::MAX].choose(rng).unwrap(),
             may_begin: rng.random_bool(0.8),
+            is_slow: few > 0,
             ..Pace::AT_ONCE
         };
         let readers =
