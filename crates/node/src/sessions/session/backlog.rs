@@ -1,7 +1,7 @@
 //! Whether a peer's input is a *flood*, whose routes the shards may postpone.
 //!
 //! Postponing costs a route seconds, so the peer must be sending faster than we take its input. It must also be
-//! announcing or withdrawing a table. Churn is no flood, however far behind a failover or overload has left it.
+//! announcing, withdrawing or replacing a table. Churn is no flood, however far behind a failover or overload has left it.
 
 use std::time::{Duration, Instant};
 
@@ -10,8 +10,12 @@ const CAUGHT_UP: Duration = Duration::from_millis(100);
 /// So many new routes in a row are a table, and so are so many withdrawals.
 const NEW_ROUTES: isize = 512;
 const WITHDRAWALS: isize = 4096;
+/// Churn replaces routes too, so these count only for as long as the peer does not catch up.
+const REPLACEMENTS: isize = 32 << 10;
 /// Any other change takes so many off that count. A router goes on reporting churn while it sends a table.
 const SETBACK: isize = 8;
+/// Nine in ten changes of churn are replacements.
+const REPLACEMENT_SETBACK: isize = 32;
 
 /// Routes that are longer on average keep waiting at their peer. Sending all that shards can gather of
 /// those could take longer than 30 s (P3).
@@ -28,6 +32,8 @@ pub(super) struct Backlog {
     is_waiting: bool,
     /// The new routes in a row, or below zero the withdrawals.
     trend: isize,
+    /// The replaced routes in a row, since the peer last caught up.
+    replaced: isize,
     /// The bytes and the changes of the latest UPDATEs.
     latest: [usize; 2],
 }
@@ -38,6 +44,8 @@ impl Backlog {
         let has_waited = std::mem::replace(&mut self.is_waiting, has_to_wait);
         if has_waited || has_to_wait {
             self.waited = Some((now, received));
+        } else if self.waited.is_none_or(|(at, _)| at + CAUGHT_UP <= now) {
+            self.replaced = 0;
         }
     }
 
@@ -47,6 +55,8 @@ impl Backlog {
         let others = changes - (sign * growth).max(0);
         let kept = (self.trend.abs() - SETBACK * others).clamp(0, 2 * WITHDRAWALS);
         self.trend = sign * kept + growth;
+        let gained = changes - growth.abs() - REPLACEMENT_SETBACK * growth.abs();
+        self.replaced = (self.replaced + gained).clamp(0, 2 * REPLACEMENTS);
     }
 
     pub(super) fn note_size(&mut self, bytes: usize, changes: usize) {
@@ -65,7 +75,7 @@ impl Backlog {
     }
 
     fn is_large(&self) -> bool {
-        self.trend >= NEW_ROUTES || self.trend <= -WITHDRAWALS
+        self.trend >= NEW_ROUTES || self.trend <= -WITHDRAWALS || self.replaced >= REPLACEMENTS
     }
 
     /// Whether the UPDATE that ends at `offset` is part of a flood.
@@ -97,7 +107,19 @@ mod tests {
     #[test]
     fn neither_a_peer_that_never_waits_nor_churn_is_a_flood() {
         assert_eq!(flooded(30, 10, 1000, |_| false), 0);
-        assert_eq!(flooded(30, 10, 0, |_| true), 0);
+        // It replaces routes, and withdraws or brings back one in twenty.
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        for number in 0..600 {
+            backlog.note_input(number, true, now);
+            backlog.note_update(1000, if number % 2 == 0 { 50 } else { -50 });
+            assert!(!backlog.is_flood(number, now));
+        }
+    }
+
+    #[test]
+    fn a_table_that_is_sent_again_is_a_flood_unless_its_peer_keeps_catching_up() {
+        assert_eq!(flooded(30, 10, 0, |_| true), 600 - 33);
+        assert_eq!(flooded(30, 100, 0, |it| (1..29).contains(&it)), 0);
     }
 
     #[test]
