@@ -4,6 +4,7 @@
 # Installs the package over a throw-away copy of this machine's root, and runs three nodes there as
 # the unit would: its user, its one capability, and a read-only root. No systemd takes part, so
 # strace notes what the nodes ask of the kernel, and that is compared with the unit's filters.
+# Two BIRDs must get each other's routes.
 set -euo pipefail
 PATH=$PATH:/usr/sbin
 unit=/lib/systemd/system/stratus.service
@@ -42,7 +43,6 @@ make_network() {
     ip link set lo up
     ip link add router up type bridge
     ip address add 198.18.0.254/24 dev router
-    ip address add 198.19.0.1/32 dev lo
     for n in 0 1 2; do
         ip link add port$n up master router type veth peer name eth$n
         ip link set eth$n up
@@ -73,14 +73,24 @@ start() {
         $command 2>"$1.log" &
 }
 
+start_client() {
+    ip address add "198.19.0.$1/32" dev lo
+    bird -s "bird$1.ctl" -c /dev/stdin <<END
+router id 198.19.0.$1;
+protocol device {}
+protocol static { ipv4; route 203.0.11$1.0/24 unreachable; }
+protocol bgp {
+    local 198.19.0.$1 as 65000; neighbor 198.18.0.1 as 65000; strict bind on; connect delay time 1;
+    ipv4 { export all; };
+}
+END
+}
+
 use_the_cluster() {
     await '3 of 3 nodes up, .*, settled' stratus show cluster
-    bird -s bird.ctl -c /dev/stdin <<'END'
-router id 198.19.0.1;
-protocol device {}
-protocol static { ipv4; route 203.0.113.0/24 unreachable; }
-protocol bgp { local 198.19.0.1 as 65000; neighbor 198.18.0.1 as 65000; connect delay time 1; ipv4 { export all; }; }
-END
+    for n in 2 3; do start_client $n; done
+    await 'originator_id: 198.19.0.3' birdc -s bird2.ctl show route all
+    await 'originator_id: 198.19.0.2' birdc -s bird3.ctl show route all
     await '^best' stratus explain 203.0.113.0/24
     echo '# changed' >>stratus.toml
     stratus config apply stratus.toml
@@ -90,7 +100,9 @@ END
     await "Uid:.$(id -u stratus)" cat "/proc/$pid/status"
     kill "$pid"
     await 'drained' cat n1.log
-    await '1 sessions, 1 prefixes' stratus show summary
+    await '2 sessions, 2 prefixes' stratus show summary
+    birdc -s bird3.ctl disable static1
+    await 'Network not found' birdc -s bird2.ctl show route 203.0.113.0/24
 }
 
 # The system calls in some of systemd's groups.
