@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
-use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Checked, require};
-use crate::file::At;
+use crate::file::{At, BfdKeys};
 
 const DEFAULT_RECEIVE_MS: u16 = 100;
 const DEFAULT_TRANSMIT_MS: u16 = 500;
@@ -21,23 +20,6 @@ const LEAST_TRANSMIT_MS: u16 = 300;
 const LEAST_MULTIPLIER: u8 = 3;
 /// A node whose worker is stuck sends nothing for this long before another has taken over.
 const LONGEST_TAKEOVER_MS: u32 = 2000;
-
-/// BFD with a group's peers (RFC 5880), single-hop or multihop as each peer chooses.
-#[derive(Default, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields, expecting = "keys such as `bfd.enabled = true`")]
-pub(crate) struct BfdKeys {
-    /// Default: true if any other key of `bfd` is given.
-    enabled: Option<bool>,
-    /// The shortest interval at which peers may send. Their multiplier says after how many they are dead. Default: 100.
-    receive_ms: Option<At<u16>>,
-    /// The shortest interval at which we send. Default: 500.
-    transmit_ms: Option<At<u16>>,
-    /// After how many of those intervals peers are to give us up. Default: 10.
-    multiplier: Option<At<u8>>,
-    /// Keep the routes of a peer with graceful restart whose BFD shares the fate of its control plane
-    /// (RFC 5882 section 4.3). Default: true.
-    graceful: Option<bool>,
-}
 
 /// BFD with one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,40 +4,13 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use schemars::JsonSchema;
-use serde::Deserialize;
-
-use crate::Router;
 use crate::check::{Checked, require};
-use crate::file::At;
+use crate::file::CollectorKeys;
+use crate::{Monitored, Router};
 
 /// Each costs a reading of all tables, and a record of what it holds.
 const MOST_COLLECTORS: usize = 4;
 const DEFAULT_STATISTICS_S: u16 = 60;
-
-/// A BMP collector, to which the cluster connects from its service address.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct CollectorKeys {
-    /// Its address and port, such as "192.0.2.9:1790" or "[2001:db8::9]:1790".
-    address: At<String>,
-    /// What it is sent. Default: all three.
-    tables: Option<BTreeSet<Monitored>>,
-    /// The seconds between statistics reports, or 0 for none. Default: 60.
-    statistics_interval: Option<u16>,
-}
-
-/// A table that a collector can be sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Monitored {
-    /// Each peer's routes as it sent them.
-    PrePolicy,
-    /// What import has made of those.
-    PostPolicy,
-    /// The best paths (RFC 9069).
-    LocRib,
-}
 
 /// A BMP collector.
 #[derive(Clone, Debug, PartialEq, Eq)]

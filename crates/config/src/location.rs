@@ -9,34 +9,16 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use bgp::Families;
-use serde::{Deserialize, Serialize};
 use toml::Value;
 
 use crate::check::{Checked, host_range, range, require};
 use crate::file::{self, At};
 use crate::longest::Longest;
 use crate::policy::Age;
-use crate::{Group, Igp, fingerprint};
-
-/// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
-pub const MOST_PATHS: u8 = 64;
+use crate::{AddPath, Group, Igp, LocationId, MOST_PATHS};
 
 /// A decision counts its locations in one byte.
 const MOST_LOCATIONS: usize = 1000;
-
-/// Names a location. It comes from the name alone, so it means the same in every configuration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LocationId(pub u32);
-
-impl LocationId {
-    /// The reflector's own location, whose costs are those of `[igp]`.
-    pub const OWN: LocationId = LocationId(0);
-
-    /// The id of `[igp.location.NAME]`.
-    pub fn named(name: &str) -> LocationId {
-        LocationId((fingerprint(&name) as u32).max(1))
-    }
-}
 
 /// A point in the network from which IGP costs are counted.
 #[derive(Clone, Debug)]
@@ -51,17 +33,6 @@ pub struct Location {
     pub igp: Igp,
     /// The most paths to a prefix that any of its groups is sent.
     pub depth: u8,
-}
-
-/// What a group offers of RFC 7911. The default is nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AddPath {
-    /// Its peers may send several paths to a prefix.
-    pub receive: bool,
-    /// How many of the best paths they are sent, if they can take more than one.
-    pub send: Option<u8>,
-    /// The families in which it offers that.
-    pub families: Families,
 }
 
 pub(crate) fn add_path(written: &file::AddPath, of_group: Families) -> Checked<AddPath> {

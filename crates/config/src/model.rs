@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use bgp::Families;
 use ipnet::IpNet;
-use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::longest::Longest;
-use crate::{AddPath, LocationId, Policy, PrivateAs, Secret};
+use crate::{Mode, NextHop, Policy, PrivateAs, Role, Secret, fingerprint};
 
 /// The one router that peers see.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,17 +51,6 @@ pub struct Steering {
     pub doors: Vec<IpAddr>,
     /// Whether to nudge peers with ICMP after a takeover.
     pub wake_peers: bool,
-}
-
-/// How the router finds a live node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Mode {
-    /// The nodes share a segment with the router, and doors move by ARP and neighbour discovery.
-    #[default]
-    Link,
-    /// Each node announces the service addresses to its gateways over BGP, from any rack or subnet.
-    Routed,
 }
 
 /// The most threads that a node can give to routes.
@@ -231,37 +219,27 @@ impl Group {
     }
 }
 
-/// What a peer is to us.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
-)]
-#[serde(rename_all = "kebab-case")]
-pub enum Role {
-    /// An iBGP peer to which everything is reflected.
-    Client,
-    /// An iBGP peer that is not sent what other non-clients sent.
-    NonClient,
-    /// A peer in another AS.
-    Ebgp,
-}
+/// Names a location. It comes from the name alone, so it means the same in every configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LocationId(pub u32);
 
-impl std::fmt::Display for Role {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.pad(match self {
-            Role::Client => "client",
-            Role::NonClient => "non-client",
-            Role::Ebgp => "ebgp",
-        })
+impl LocationId {
+    /// The reflector's own location, whose costs are those of `[igp]`.
+    pub const OWN: LocationId = LocationId(0);
+
+    /// The id of `[igp.location.NAME]`.
+    pub fn named(name: &str) -> LocationId {
+        LocationId((fingerprint(&name) as u32).max(1))
     }
 }
 
-/// The next hop of exported routes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-pub enum NextHop {
-    /// As it was received.
-    #[serde(rename = "keep")]
-    Keep,
-    /// Our service address of the route's family; kept if there is none.
-    #[serde(rename = "self")]
-    Own,
+/// What a group offers of RFC 7911. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AddPath {
+    /// Its peers may send several paths to a prefix.
+    pub receive: bool,
+    /// How many of the best paths they are sent, if they can take more than one.
+    pub send: Option<u8>,
+    /// The families in which it offers that.
+    pub families: Families,
 }

@@ -3,26 +3,16 @@
 //! They are merged with the group's as TOML, before either has a type. So every key of a group works
 //! for a peer, with the same checks, and no list of keys can fall behind.
 
-use std::collections::BTreeSet;
-use std::sync::LazyLock;
-
-use schemars::Schema;
 use serde::Deserialize;
 use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue, Deserializer, ValueDeserializer};
 
 use crate::check::Checked;
 use crate::error::{Error, Mistake};
-use crate::file::{File, Group};
+use crate::file::{File, GROUP_KEYS, Group};
 use crate::wording;
 
 type Setting<'t> = (Spanned<DeString<'t>>, Spanned<DeValue<'t>>);
-
-static GROUP_KEYS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
-    let schema = schemars::schema_for!(Group);
-    let keys = schema.get("properties").and_then(|it| it.as_object());
-    keys.into_iter().flat_map(|it| it.keys().cloned()).collect()
-});
 
 pub(crate) struct Overrides<'t> {
     /// The section `group`, as it is written.
@@ -101,14 +91,5 @@ fn merge<'t>(inherited: &mut DeTable<'t>, own: DeTable<'t>) {
             (Some(DeValue::Table(inherited)), DeValue::Table(own)) => merge(inherited, own),
             (_, value) => drop(inherited.insert(key, Spanned::new(span, value))),
         }
-    }
-}
-
-/// Tells editors that a peer takes these keys.
-pub(crate) fn add_group_keys(peer: &mut Schema) {
-    if let Some(keys) = peer.get_mut("properties").and_then(|it| it.as_object_mut()) {
-        let of_group =
-            |key| serde_json::json!({ "$ref": format!("#/$defs/Group/properties/{key}") });
-        keys.extend(GROUP_KEYS.iter().map(|key| (key.clone(), of_group(key))));
     }
 }

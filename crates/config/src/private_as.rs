@@ -1,25 +1,11 @@
 //! Taking private AS numbers (RFC 6996) out of the paths that leave our AS.
 
 use bgp::AsPath;
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::check::{Checked, require};
+use crate::file::Removal;
 use crate::{Role, file};
-
-/// What becomes of private AS numbers in a path that leaves our AS.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Removal {
-    /// They stay.
-    Keep,
-    /// They are removed.
-    All,
-    /// Each is replaced by our AS, so the path keeps its length.
-    Replace,
-    /// They are removed from a path that has no public AS number.
-    IfAllPrivate,
-}
 
 /// The rule for one peer, or for a group of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

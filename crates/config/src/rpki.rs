@@ -2,32 +2,14 @@
 
 use std::time::Duration;
 
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-
 use crate::check::{Checked, require};
-use crate::file::{At, Texts};
+use crate::file::RpkiKeys;
 
 const MOST_CACHES: usize = 4;
 const DEFAULT_REFRESH_S: u32 = 30;
 const DEFAULT_STARTUP_WAIT_S: u16 = 60;
 /// RFC 8210 section 6.
 const LONGEST_EXPIRE_S: u32 = 172_800;
-
-/// Where ROAs come from, for `match.rpki` in import policies.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields, rename = "Rpki")]
-pub(crate) struct Written {
-    /// RTR caches (RFC 8210), such as "192.0.2.53:3323" or "rpki.example.net:3323". The first that works is used.
-    caches: At<Texts>,
-    /// The cache is asked for news at least once in so many seconds, also without a Serial Notify. Default: 30.
-    refresh: Option<At<u32>>,
-    /// For so many seconds ROAs are kept while no cache works. Default: what the cache says, usually 7200.
-    expire: Option<At<u32>>,
-    /// For so many seconds at most, a cluster that has just started holds back the routes whose import
-    /// policy needs ROAs. Default: 60.
-    startup_wait: Option<u16>,
-}
 
 /// How ROAs are fetched.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +25,7 @@ pub struct Rpki {
 }
 
 impl Rpki {
-    pub(crate) fn of(written: &Written) -> Checked<Rpki> {
+    pub(crate) fn of(written: &RpkiKeys) -> Checked<Rpki> {
         let count = written.caches.len();
         require(
             (1..=MOST_CACHES).contains(&count),
@@ -95,26 +77,4 @@ fn is_host_and_port(text: &str) -> bool {
         port.parse::<std::num::NonZeroU16>().is_ok()
             && (is_name(host) || text.parse::<std::net::SocketAddr>().is_ok())
     })
-}
-
-/// A route's validation state (RFC 6811 section 2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Validity {
-    /// A ROA allows its origin AS and its length.
-    Valid,
-    /// ROAs cover it, and none allows it.
-    Invalid,
-    /// No ROA covers it.
-    NotFound,
-}
-
-impl std::fmt::Display for Validity {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.pad(match self {
-            Validity::Valid => "valid",
-            Validity::Invalid => "invalid",
-            Validity::NotFound => "not-found",
-        })
-    }
 }

@@ -3,37 +3,15 @@
 use std::time::Duration;
 
 use bgp::{Families, Family};
-use schemars::JsonSchema;
-use serde::Deserialize;
 
 use crate::Role;
 use crate::check::{Checked, require};
-use crate::file::{self, At};
+use crate::file::{self, Sent};
 
 /// RFC 4684 section 6.
 const DEFAULT_WAIT_S: u16 = 60;
 /// The `max_prefixes_in` of the family: many times the VRFs of the largest PE.
 pub(crate) const DEFAULT_MEMBERSHIPS: u32 = 50_000;
-
-/// Settings for peers with the family "rt-constrain", which are sent only the VPN routes that they ask for.
-#[derive(Default, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields, rename = "RtConstrain")]
-pub(crate) struct Written {
-    /// Which routes we ask these peers for. Default: "default".
-    send: Option<At<Sent>>,
-    /// For so many seconds at most, our End-of-RIB in the VPN families waits for the peer's in this one.
-    /// Routes do not wait. Default: 60.
-    wait: Option<At<u16>>,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-enum Sent {
-    /// All, by the default target.
-    Default,
-    /// Those that any peer has asked us for. Not for eBGP.
-    Memberships,
-}
 
 /// How a group's peers take part in RT-constrain.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +24,7 @@ pub struct RtConstrain {
 
 impl RtConstrain {
     pub(crate) fn of(group: &file::Group, families: Families) -> Checked<RtConstrain> {
-        let Written { send, wait } = &group.rt_constrain;
+        let file::RtConstrainKeys { send, wait } = &group.rt_constrain;
         let has_family = families.contains(Family::RtConstrain);
         let lack = "the group does not have the family rt-constrain";
         let remedy = "add it to the group's `families`, or remove this setting";

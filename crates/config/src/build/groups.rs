@@ -8,11 +8,13 @@ use bgp::{Families, Family};
 use super::{DEFAULT_MAX_SESSIONS, Parts, check_password};
 use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
-use crate::location::{self, LocationId};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
 use crate::policy::{Filter, Policies, Vars};
-use crate::{Group, NextHop, Peer, Policy, PrivateAs, Role, Verdict, default_route, memory};
+use crate::{
+    Group, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Verdict, default_route, location,
+    memory,
+};
 
 const DEFAULT_HOLD_TIME_S: u16 = 90;
 const DEFAULT_SEND_HOLD_TIME_S: u32 = 8 * 60;

@@ -12,11 +12,10 @@ use std::sync::Arc;
 
 use crate::check::{Checked, as_number, one_of_each_family, require};
 use crate::file::{self, At, File};
-use crate::location::{self, LocationId};
 use crate::overrides::Overrides;
 use crate::policy::{Age, Policies, Strictness};
 use crate::secret::{HIDDEN, Secret};
-use crate::{Config, Footprint, Group, Router, memory, timing};
+use crate::{Config, Footprint, Group, LocationId, Router, location, memory, timing};
 use groups::peers;
 use nodes::{nodes, steering};
 

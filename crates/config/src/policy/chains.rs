@@ -10,8 +10,9 @@ use std::sync::Arc;
 use super::compile::Compiler;
 use super::expressions::TOO_MANY_CASES;
 use super::sets::Sets;
-use super::term::{Term, Verdict};
+use super::term::Term;
 use super::{Age, Chain, Policy, Strictness, Vars, variables, written};
+use crate::Verdict;
 use crate::check::{Checked, require, resolve};
 use crate::file::{At, File, Names};
 

@@ -11,12 +11,12 @@ use super::expressions::Expressions;
 use super::numbers::{Adjustment, AsSet, Range};
 use super::prefix_set::{Entry, PrefixSet};
 use super::sets::{self, Sets, Shared};
-use super::term::{Condition, Edit, Place, Quantity, Scope, Term, Verdict};
+use super::term::{Condition, Edit, Place, Quantity, Scope, Term};
 use super::written::{self, Match};
 use super::{Age, Strictness, variables};
-use crate::Validity;
 use crate::check::{Checked, require, resolve};
 use crate::file::{At, Texts, Word};
+use crate::{Validity, Verdict};
 
 /// Compiles the terms of one file.
 pub(super) struct Compiler<'a> {

@@ -24,13 +24,14 @@ mod search;
 mod sets;
 mod term;
 mod variables;
-pub(crate) mod written;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, OnceLock};
 
 use bgp::{AsPath, Attributes, Family};
 
+use crate::Verdict;
+use crate::file::policy as written;
 use as_path::{Expression, Text};
 pub(crate) use as_ranges::most_growth as growth_by_ranges;
 pub(crate) use chains::Policies;
@@ -43,7 +44,7 @@ pub use names::Chain;
 use path_index::{Candidates, PathIndex};
 pub use search::Search;
 use term::{Condition, Edit, Scope, Term};
-pub use term::{DEFAULT_LOCAL_PREF, Destination, Verdict};
+pub use term::{DEFAULT_LOCAL_PREF, Destination};
 pub(crate) use variables::Vars;
 
 /// The attributes that some term has set, even if only to what they were.

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bgp::{
     AsPath, Attributes, Families, Family, Format, Origin, Prefix, RouteDistinguisher, SegmentKind,
 };
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::HasSet;
 use super::as_path::{Expression, Text};
@@ -15,23 +14,13 @@ use super::community::{Community, CommunitySet};
 use super::numbers::{Adjustment, AsSet, Range};
 use super::prefix_set::PrefixSet;
 use super::sets::Shared;
-use crate::Validity;
+use crate::{Validity, Verdict};
 
 /// What a route without LOCAL_PREF counts as having.
 pub const DEFAULT_LOCAL_PREF: u32 = 100;
 
 /// Up to so many, searching a route's lists for each community to add is quicker than hashing them.
 const FEW_COMMUNITIES: usize = 32;
-
-/// What becomes of a route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Verdict {
-    /// It passes, with the changes made so far.
-    Accept,
-    /// It is treated as withdrawn.
-    Reject,
-}
 
 /// What a policy can see of a route's key, and what ROAs say of the route.
 #[derive(Clone, Copy, Debug)]

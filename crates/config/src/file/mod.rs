@@ -3,19 +3,26 @@
 //! These types give the format, and their comments become the JSON Schema. A value that a later
 //! check may refuse is wrapped in [`At`], which remembers where it stood.
 
+mod features;
+pub(crate) mod policy;
+
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::{Deref, Range};
+use std::sync::LazyLock;
 
 use bgp::Family;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Deserialize;
 
 use crate::error::Mistake;
-use crate::policy::written::{AsSet, CommunitySet, Policy, PrefixSet};
-use crate::private_as::Removal;
 use crate::{Mode, NextHop, Role, Secret};
+pub(crate) use features::{BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent};
+use policy::{AsSet, CommunitySet, Policy, PrefixSet};
+
+/// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
+pub const MOST_PATHS: u8 = 64;
 
 /// A value and its place in the text.
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,12 +126,12 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) memory: Memory,
     #[serde(default)]
-    pub(crate) bmp: Vec<crate::bmp::CollectorKeys>,
+    pub(crate) bmp: Vec<CollectorKeys>,
     #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]
     pub(crate) igp: Igp,
-    pub(crate) rpki: Option<crate::rpki::Written>,
+    pub(crate) rpki: Option<RpkiKeys>,
     #[serde(default)]
     pub(crate) group: BTreeMap<String, Group>,
     #[serde(default)]
@@ -293,7 +300,7 @@ pub(crate) struct AddPath {
     pub(crate) receive: bool,
     /// How many of the best paths they are sent: 1 to 64, or "all", which also stops at 64.
     #[schemars(with = "Option<serde_json::Value>", extend("anyOf" = [
-        {"type": "integer", "minimum": 1, "maximum": crate::MOST_PATHS}, {"const": "all"}
+        {"type": "integer", "minimum": 1, "maximum": MOST_PATHS}, {"const": "all"}
     ]))]
     pub(crate) send: Option<At<toml::Value>>,
     /// The families in which both are offered. Default: all of the group's.
@@ -413,7 +420,7 @@ pub(crate) struct Group {
     #[schemars(with = "BTreeMap<String, u32>")]
     pub(crate) long_lived_stale_time_in: BTreeMap<Family, At<u32>>,
     #[serde(default)]
-    pub(crate) bfd: crate::bfd::BfdKeys,
+    pub(crate) bfd: BfdKeys,
     /// What we are to these eBGP peers. It stops route leaks (RFC 9234).
     #[schemars(with = "Option<String>", extend("enum" = [
         "provider", "customer", "peer", "route-server", "route-server-client",
@@ -424,7 +431,7 @@ pub(crate) struct Group {
     #[serde(default)]
     pub(crate) add_path: AddPath,
     #[serde(default)]
-    pub(crate) rt_constrain: crate::rt_constrain::Written,
+    pub(crate) rt_constrain: RtConstrainKeys,
     /// The entry of `igp.location` whose best paths its peers are sent. Default: those by `igp` itself.
     #[serde(alias = "place")]
     pub(crate) location: Option<At<String>>,
@@ -433,7 +440,7 @@ pub(crate) struct Group {
 /// A peer, or a range from which any address may connect. It may also set any key of its group.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-#[schemars(transform = crate::overrides::add_group_keys)]
+#[schemars(transform = add_group_keys)]
 pub(crate) struct Peer {
     /// An address or a prefix; the longest match counts.
     pub(crate) address: At<String>,
@@ -445,4 +452,20 @@ pub(crate) struct Peer {
     pub(crate) max_sessions: Option<At<u32>>,
     /// A note for people.
     pub(crate) description: Option<String>,
+}
+
+/// The keys of a group, which a peer may override.
+pub(crate) static GROUP_KEYS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+    let schema = schemars::schema_for!(Group);
+    let keys = schema.get("properties").and_then(|it| it.as_object());
+    keys.into_iter().flat_map(|it| it.keys().cloned()).collect()
+});
+
+/// Tells editors that a peer takes these keys.
+fn add_group_keys(peer: &mut Schema) {
+    if let Some(keys) = peer.get_mut("properties").and_then(|it| it.as_object_mut()) {
+        let of_group =
+            |key| serde_json::json!({ "$ref": format!("#/$defs/Group/properties/{key}") });
+        keys.extend(GROUP_KEYS.iter().map(|key| (key.clone(), of_group(key))));
+    }
 }
