@@ -16,8 +16,8 @@ use cluster::Node;
 use rib::{ExportRules, LocRib, LogIndex, Pin, Pins, PolicyVersion};
 
 use super::overflow::Overflow;
+use crate::bus::messages::Reading;
 use crate::bus::messages::{Holdings, Joining};
-use crate::sessions::journal::Reading;
 use crate::view::View;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);

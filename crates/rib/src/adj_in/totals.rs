@@ -6,15 +6,12 @@ use bgp::{ByFamily, Family, Route};
 use ids::{SHARDS, ShardId};
 
 use super::{census::Census, part::Parts};
+use crate::RefreshEpoch;
 use crate::{
     family::TableFormat,
     pool::{Pool, PoolId},
     secret::SecretHash,
 };
-
-/// Dates a route, for graceful restart and enhanced route refresh. Each restart or refresh of a peer
-/// begins a new epoch, with a higher number.
-pub type RefreshEpoch = u64;
 
 /// For each family, the epoch below which routes are stale.
 pub type StaleBelow = ByFamily<RefreshEpoch>;

@@ -8,13 +8,10 @@ use handover::{Result, narrow, parse, refused, session::State};
 use rib::{Chunk, SessionId};
 
 use super::Replica;
-use crate::{
-    peer_bfd::BfdPacket,
-    sessions::journal::{
-        BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Reading, Record, Staleness,
-    },
-    upgrade::terms,
-};
+use crate::bus::messages::Reading;
+use crate::peer_bfd::BfdPacket;
+use crate::sessions::journal::{BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness};
+use crate::upgrade::terms;
 
 /// Output is cut into chunks of this size, so that it is freed as the peer reads it.
 const CHUNK_BYTES: usize = 256 << 10;

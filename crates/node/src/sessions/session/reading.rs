@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use super::timers::Sample;
 use super::{Fsm, Replica};
+use crate::bus::messages::Reading;
 use crate::clock::Tick;
-use crate::sessions::journal::{Hearing, Reading, Record};
+use crate::sessions::journal::{Hearing, Record};
 
 /// Output is charged to a peer that has left it unacknowledged for this long.
 const SLOW_AFTER: Duration = Duration::from_secs(2);

@@ -9,8 +9,9 @@ use rib::{SessionId, Weight};
 
 use super::timers::Timer;
 use super::{Replica, Session};
+use crate::bus::messages::Reading;
 use crate::clock::TICK;
-use crate::sessions::journal::{Phase, Reading};
+use crate::sessions::journal::Phase;
 use crate::stream::Place;
 
 /// With the wait for the next tick, this is still too short for timers to take it for a pause.

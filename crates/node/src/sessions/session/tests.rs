@@ -9,6 +9,8 @@ use rib::Chunk;
 use tcp::{Flags, Segment};
 
 use super::*;
+use crate::changes::Changes;
+use crate::pacing::{Marker, Passed};
 use crate::segments::BGP_PORT;
 use crate::sessions::journal::Phase;
 use bgp::Dialect;

@@ -15,8 +15,9 @@ use rib::{Holds, Pin, PolicyVersion, SessionId};
 
 use super::Slots;
 use super::copy::Duty;
+use crate::bus::messages::Reading;
 use crate::bus::messages::{Holdings, Joining, Served};
-use crate::sessions::journal::{Batch, NO_SESSION, Order, Reading, Record};
+use crate::sessions::journal::{Batch, NO_SESSION, Order, Record};
 use crate::sessions::session::Replica;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);

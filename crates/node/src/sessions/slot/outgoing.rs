@@ -12,13 +12,11 @@ use rand::Rng;
 use rib::LogIndex;
 
 use super::{Slots, owner::Stage};
-use crate::{
-    sessions::{
-        journal::{HoldDown, Reading},
-        session::Session,
-    },
-    upgrade::{self, Departure, terms},
-};
+use crate::bus::messages::Reading;
+use crate::sessions::journal::HoldDown;
+use crate::sessions::session::Session;
+use crate::upgrade;
+use crate::upgrade::{Departure, terms};
 
 /// About a millisecond's worth.
 const TAP_BYTES: usize = 64 << 10;

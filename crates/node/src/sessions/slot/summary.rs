@@ -12,7 +12,7 @@ use std::time::Duration;
 use rib::{Holds, Pin, PolicyVersion};
 
 use super::contact::Contact;
-use crate::sessions::journal::Reading;
+use crate::bus::messages::Reading;
 use crate::sessions::session::Digest;
 use crate::sessions::usage::SlotUsage;
 use crate::stream::Place;

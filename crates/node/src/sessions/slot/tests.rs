@@ -8,10 +8,10 @@ use cluster::{Epoch, Event, SlotId};
 use config::Config;
 
 use super::owner::Stage;
+use crate::bus::messages::Reading;
 use crate::directory::Flow;
 use crate::feed::Feed;
 use crate::segments::Outbound;
-use crate::sessions::journal::Reading;
 use crate::sessions::journal::Record;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, refreshed, taken_over};

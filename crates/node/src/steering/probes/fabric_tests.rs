@@ -6,6 +6,7 @@ use cluster::PeerPath::{Down, NoIngress, Up};
 use config::Config;
 
 use super::*;
+use cluster::PeerPath;
 
 /// From which rack to which, and through which of the sender's routers.
 type Loses = fn(u8, u8, u8) -> bool;

@@ -6,6 +6,7 @@ use cluster::PeerPath::{Down, NoIngress, Up};
 use config::Config;
 
 use super::*;
+use cluster::{Fault, PeerPath};
 
 const CONFIG: &str = "router = { asn = 1, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }";
 
