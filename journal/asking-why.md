@@ -58,3 +58,13 @@ Three upstreams with the same prefixes, on three nodes that share four cores of 
 | `config diff` | 0.1 s | 3.4 s; 6.7 s with 20 more export policies | 12 s |
 
 A lookup by route distinguisher, route target, plain prefix or MAC took 0.24 to 0.38 s among 500,000 VPN routes, in one run on three cores.
+
+## The rules in full, at ff4447b3
+
+A node that wakes from a pause cannot tell by any timer that it is behind. So every answer of the API begins with a *proof* (`cluster/member/membership/proofs.rs`): the leader says how far the log
+has got, a quorum says that it knows of no later leader, and the node waits until it has applied that much. Of a slot or a shard, only the word of its owner in that map counts.
+A peer's first table, and each refresh, waits for such a proof too (`node/sessions/proofs.rs`).
+Each event has one author, and nodes copy those that they lack from each other (`control/src/events/log/mod.rs`).
+
+Routing records nothing for the operator's questions. A routing thread copies a bounded *excerpt* of one shard, and the API's thread runs import, the decision process and export on it again (`rib/inspect`).
+That gives listings, searches, `why`, the counts by peer and term, and the preview of a change.

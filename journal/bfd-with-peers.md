@@ -53,3 +53,9 @@ Seconds from the silent death of a PE with BFD at 100 ms × 3, until no client u
 
 So the target of 1 s is missed with 1,200 clients. The first route still changes within 0.4 s, of which 0.3 are the peer's own detection time. The rest is 120 million advertisements, at least 0.8 GB, which leave at a steady 110 million a second.
 Without the pacing of sweeps that run took 1.04 s, and sent 1.8 GB, as more routes went out alone. With more threads or nodes it then took 1.25 and 1.58 s. That is no clear gain, and bystanders would pay for it.
+
+## The rules in full, at ff4447b3
+
+A peer's [BFD](../docs/bfd.md) runs in its session, on the owner (`session/liveness.rs`). Our discriminator follows from the generation and the peer's address, and the peer's is in the journal. Every second packet leaves by a standby.
+Ingress nodes pass the peer's packets on over the nodes' own links. When one is overdue, the owner asks all ingress nodes at every tick, and each answers only once probes have reached it from another node and through the router (`steering/bfd`).
+The peer is dead when its detection time is over, and those answers cover the end of that time without a gap.

@@ -49,3 +49,9 @@ Fixing all three together took the time to catch up from 10.0 s to 7 s. The gues
 
 **Not tried.** Importing once for each attribute set, and fetching during a comparison, would shorten the dump. Noting keys in place of buckets would shorten the wait after a wide burst,
 which now touches most buckets.
+
+## The rules in full, at ff4447b3
+
+Routing queues nothing for [BMP](../docs/bmp.md). While somebody asks, each Adj-RIB-In and the Loc-RIB note in which of 16,384 *buckets* they have changed (`rib/inspect/changes.rs`).
+One node, the *speaker*, fetches excerpts of those buckets on a thread of its own (`api/bmp`), runs import on them, and sends how they differ from its *mirror*, which has a hash for each route that the collector holds (`bmp`).
+A table that has no notes, as after a takeover, is compared whole. The connection runs on our own TCP from the service address, and every node passes the collector's segments to the speaker.

@@ -93,3 +93,11 @@ standby's parser fails. If export fails for an update group whatever the route, 
 A machine that is starved, stopped or swapping is not taken for a loop, and a route is blamed only if it is interrupted twice.
 An endless loop first holds up each node that meets it, for 0.2 to 0.5 s of its processor's time. A starved node may be taken out of service for that, and returns by itself.
 What an interrupted stage had allocated is lost. If that is over a sixteenth of a node's budget, and with its routes over half of their share, the node hands over as on SIGTERM and restarts. A node that cannot be spared, or whose files no longer let it start, serves on. Until it is back it counts as a failure, like any node that restarts.
+
+## The rules in full, at ff4447b3
+
+Failover is no help, as every node runs the same code on the same route. So parsing, import, best path and export
+run under a guard (`guard`), and each writes only to buffers of its own until it has succeeded, but for a few short changes that are not interrupted. A panic is unwound. An endless
+loop, an abort or a stack overflow is interrupted by a signal, whose handler jumps out of the stage. The stage's `isolate.rs` then
+tries the routes in hand one by one. The culprit goes through the cluster log into the *quarantine*, which is part of the map:
+shards drop the route and choose another, and no node touches it again. Until then its page of the table waits for the update groups that take it, and so does their End-of-RIB.

@@ -86,3 +86,29 @@ Small changes cost nearly twice as much, as each route is looked at again when i
 - Peers that fell behind from different views share no steps until they have caught up, unless they are [many](merging-views.md). Nor do those that are over 2 s apart under churn.
 - A prefix that moves between RDs is announced before it is withdrawn only if both routes have one home, so not if its target has changed since it appeared.
 - The paths of one route are never divided, so one step can be 64 paths of 64 KiB.
+
+## The rules in full, at ff4447b3
+
+A peer that keeps up has one range. One that does not gets several, as each pass brings only some positions to the present view.
+The oldest range goes first. So one round reaches every route, however fast they change, and what came and went meanwhile costs nothing.
+
+- **Small changes overtake** a backlog (`rib/export/pull.rs`): those of another family, urgent routes, and any route while its table has had at most 2,048 changes in the last second or two, and no more than fit the peer's step.
+- **Steps are sized to the reader** (`node/exporting/offer_size.rs`): what it reads in half a second, or its even share of the budget if that is more. So peers that share nothing still fit the budget.
+- **Peers follow each other.** For 2 s a peer may take the chunk that another was sent from the same view, and with it that chunk's index. Peers that fell behind together so keep sharing under churn.
+- **Many views merge** (`rib/export/merging.rs`). In a page that is pinned at 16 indexes, a peer is brought to a slightly later one, and in the same step shares what others are sent from there.
+  Up to a quarter of its changes can so be sent and replaced at once. When the table has calmed, all such peers go through it together, by position.
+- **New export rules** change the present view, and a **refresh** marks every view stale. Either may begin in the middle of anything.
+  What two sets of rules change in a page is worked out once for all peers (`rib/export/rule_change.rs`).
+- **End-of-RIB** and the end of a refresh follow once every range has been sent under the present rules. If those change twice in one round, they wait only for the routes that former rules hid (`rib/export/reveal.rs`).
+- **Positions** (`rib/loc_rib`). A route's *home* is a hash of its lowest route target, or else its origin AS, as of when it appeared. So routes with equal attributes lie together, and any
+  range packs well. A hash of the key gives the order within a home. A *page* is some thousands of neighbouring routes, and each node cuts its own.
+- **A prefix that returns under another home** is a new route. A peer that still holds the old one is sent its withdrawal before anything newer.
+- **Old values.** Each page of the table has an undo log, which keeps the values that pins name. A peer pins one table at most.
+
+Each node decides alone what to keep (`node/exporting/retention.rs`), from the sessions that it owns or copies. Its table may be ahead of a slot's journal, so twice a second the
+owner journals a floor (`sessions/slot/floor.rs`), and a node keeps every change from its lowest floor on. A joiner fetches the old values and the old configurations that its
+sessions name from their owners, many ranges at a time, and counts as a standby only after that (`exporting/transfer.rs`).
+
+When old values pass [their budget](../docs/configuration.md#memory), those of stalled peers are *shed*: only the keys are kept, and the peer is later sent each of those routes or its withdrawal.
+If those of peers that keep reading fill it, floods wait until half is free (`exporting/overflow.rs`), and a range whose sessions come and go takes no new address. Peers whose own windows or links hold them back then count as stalled, and are not waited for. While joiners have to fetch such values, floods wait from a quarter of it on.
+The table knows which views it can answer for. A session whose view it has had to forget gets a Cease, and never a guess.

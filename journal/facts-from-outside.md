@@ -49,3 +49,12 @@ The target for `swing` is 100 ms. It has not been timed on a quiet machine.
 ## Left open
 
 A writer that alone cannot reach the caches is not replaced; an alert fires, and a drain moves the job. The simulator draws no facts.
+
+## The rules in full, at ff4447b3
+
+The writer speaks RTR and runs the shortest-path searches on a thread of its own (`stratus/outside`). A new writer fetches everything afresh, and proposes what differs from the log.
+
+- **Facts are pages** (`rib/facts`). A transaction replaces whole pages, in as many log entries as that takes, and counts from its last. A joiner gets them with its copy of the Loc-RIB.
+- **Shards need no read** (`rib/select/reconsider.rs`). A validated path keeps its attributes as received. One that is refused, or whose next hop has gone, is kept *dormant*.
+- **A route changes versions in one step,** with all its paths, and its input is imported by the old version until then. That step counts as input for the withdraw barrier (I8), and is paced like a sweep.
+- **Standbys follow too.** A shard's new owner first catches up with the log, so it undoes nothing.

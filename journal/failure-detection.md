@@ -65,3 +65,26 @@ The manual states only the outcomes. These are the rules behind them, as of ff44
 [suspended](../docs/runbook.md#a-node-is-suspended) or out of service counts as dead, however briefly it failed. The number can be relied on whenever the JSON says `settled`: no node says so while the
 leader suspects any or a connection between two is missing, so a fault that is over by then costs nothing more. Suspicion begins within 60 ms of a missed heartbeat or hello. A link
 between two followers carries a hello every 80 ms, and no node can know of a more recent fault.
+
+## The rules in full, at ff4447b3
+
+- A slot's new owner gives its journal's tail to the other standby, resumes each TCP connection from the
+  committed offsets, and prompts peers that have backed off. It parses the input that the shards had not
+  confirmed, and feeds them the present state of those prefixes, all of a peer's paths to one prefix in one step. Export goes on from the journalled views.
+- A shard's standby has been fed all along. It waits only for each slot's report that it has had all that the last owner had (I7), compares its paths with its Loc-RIB, and
+  proposes only what differs. Routes that have just changed go first, and wait for no walk of the table. With quiet input, clients get nothing at all. A node that lacks the paths reads the shard from every slot first (`deciding/decider/holdings.rs`).
+- If a slot has lost all its copies, the map says whether it had routes (`node/sessions/slot/declaration.rs`). Only then do
+  shards and withdrawals wait for it.
+- A little later the leader names joiners, and owners copy their slots to them in the background. A shard's joiner reads it in the background too,
+  also before a planned move, which then only makes it change places with the owner. Either copy has only a small window on its way (`node/copying.rs`).
+
+A node that only fails in part gets the least remedy that helps (I15). [One function](../crates/cluster/src/speed/detector/mod.rs) decides
+which, and [the guarantees](../docs/guarantees.md#p8-a-fault-in-part-ends-no-session) list them.
+
+A node that was only paused wakes up to find that nothing it proposes commits. What it still sends until
+its lease runs out was committed before, so it is the same as what its successor sends.
+
+A restarted process is a new incarnation. It joins as a learner, copies the Loc-RIB from the
+others, and only then takes its predecessor's vote. If a change of the configuration is under way, it waits for the end
+of that too, because it never saw the old export rules. Routes live only as long as their sessions, so the
+only things on disk are the configuration, with the list of drained nodes, and the addresses of the peers that have routes.

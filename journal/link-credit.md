@@ -101,3 +101,17 @@ A card that narrows while its links are busy still gets their whole credit at on
 Each link finds its credit alone. When a node's links all start at once, their queues add up for a round trip. At
 30 Mbit/s that is up to 130 ms, on top of what [the sessions' window](one-window.md) queues, and 160 ms of silence
 takes a node out. A credit for the whole card would cure it, but one dead or slow node would then use up everybody's.
+
+## The rules in full, at ff4447b3
+
+Every link between nodes has *credit* (`cluster/links/credit.rs`): it may have in flight what it delivers in one round trip and
+25 to 50 ms more. Whatever is long crosses it in parts of 8 KiB, and a link is never closed for being full. Its producers stop instead.
+
+- A slot records input and output only while the links to its standbys have room. All slots' shares add up to about twice a link's credit.
+- An offer reaches its session only when its chunks have left for the standbys, and the session asks for no more meanwhile. Slots take turns at a link, and small records need no credit. So a KEEPALIVE,
+  or the commit behind an ACK, waits for little more than what is in flight.
+- A full feed stops the parsing of sessions that have much to feed, and of no others. A standby that cannot keep up with one
+  peer has that peer's window shut.
+- A joiner's routes take turns with the rest, and leave most of a narrow card to the standbys. Commits wait for the joiner only once it has them, and its backlog has left.
+- While slots wait for a standby's link whose credit a queue has cut, the feed to a joining node and a copy of the Loc-RIB keep about half that credit in flight.
+- The log's appends wait for the slowest link, and a long configuration goes through it in pieces, between decisions.

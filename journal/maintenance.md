@@ -64,3 +64,11 @@ configuration ([generations](generations.md)). Only a person can know that it wi
 
 `cluster stop` and `cluster recover` are wanted most when there is no majority, so they go from node to node, and not
 through the log.
+
+## The rules in full, at ff4447b3
+
+A drain, a removal and a SIGTERM are entries in the log, and each is judged as it is applied (`cluster/safety/state/departures.rs`):
+without this node, and those already told that they may stop, a majority must be left, and be able to do the work. For that the log
+is told each node's paths to the peers, and the bytes of each slot and shard. The layout that places the work is run with the node and without it (`forecast.rs`), and
+no door, rack or slot may fare worse, nor a node outgrow its memory. The same forecast counts the failures that the cluster can take. The leader first asks who is still there, because
+the map lags behind a death. A process exits only after a further entry, once it holds nothing.

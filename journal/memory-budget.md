@@ -118,3 +118,11 @@ and the rules above do not count it. These old routes may take what is left of t
 Clients that are behind without being slow readers keep their old routes even past the budget, by up to half of it. When the share is full, the replaced routes of the peer that has most of those go first,
 such as one that keeps changing very large attributes, and any client may be sent those prefixes needlessly.
 The routes of a peer that was closed for memory stay among those old routes for a while. So for five minutes after a range was closed, its peers are closed if they grow while old routes fill their room.
+
+## The rules in full, at ff4447b3
+
+A node has a [budget](../docs/configuration.md#memory). Old values, the export cache and the links have fixed shares of it, and the export cache gives way when the process nears it. What
+routes take is counted by peer, in Adj-RIBs-In, shards and the Loc-RIB (`node/memory`). A node that runs
+short names the peer to blame, drops its paths, and has the owner of its slot close it. The hold-down that follows is a
+record in the slot's journal. So is whether a peer is a slow reader, which only its owner can tell (`session/reading.rs`). Old values may also take
+what routes leave. They are no part of anybody's growth, and give way first.

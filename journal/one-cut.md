@@ -57,3 +57,15 @@ Now there is one short walk, on one thread.
 A shard that takes a version in place leaves its dead paths to the sweep. If a stale one came back as a loser first, the sweep passed it by, and the version was never stated (`change_never_ends.py`).
 
 Decisions that had not passed were at first proposed again for every new version, so a change of import alone had some sent twice (`change_repeats_fresh_routes.py`). If both versions export alike, the new one's barrier will do.
+
+## The rules in full, at ff4447b3
+
+Every change begins a policy version, and no shard decides by that before its *cut*: a withdraw barrier that also waits for the end of each session
+that the change ends. Then a shard takes the version in place, unless import differs for a session that goes on. In that case shards are read
+again, one at a time. Until its turn a shard keeps the old rules, and the paths of the sessions that the change ended. It leaves out the routes of
+new sessions that the old rules were not written for, as judged once when each begins, and no peer loses those prefixes meanwhile: their decisions are *provisional*, and pass no barrier. If it may lack some of an ended session's last
+routes, as after a takeover, no peer loses any of its prefixes meanwhile.
+
+A decision that stays the same is not proposed again. The shard's owner states in the log that all of them hold under the new version, which
+waits for a barrier like any decision that may hide a route. It comes into force once the older fallbacks of that shard are gone. `config apply` returns when all shards
+have made that statement. [A search](../crates/node/src/change_tests/mod.rs) holds every message against these rules.

@@ -65,3 +65,24 @@ With the quiet barrier, 1,021,500 fresh runs had no failure: `GAPS_SEED=10000000
 
 After bug 444, 1,001,000 more had none (`GAPS_SEED=5000000000`, `GAPS_RUNS=143000`), in 27 minutes of one core. Of another 56,000, seed 4000005267 fails `no_flapping_keeps_a_withdrawn_route_alive`.
 The search gives a withdrawn route 12 turns of its schedule to go, and there it takes 14. The limit was left as it is.
+
+## The rules in full, at ff4447b3
+
+One rule gives the first (`rib/select/proof.rs`). A route's state is *proven* by a withdraw barrier during which that route had no input,
+other than paths that are outranked. A route with no path is withdrawn once that is proven. A decision with paths goes out at once, but
+a peer from which it is hidden keeps its route, as a fallback, until the log says that the decision has *passed*: it is proven, and still stands.
+A decision that replaces a proven one says so, and keeps only that one as its fallback.
+
+The rest only keeps flapping from putting that off, and no answer rests on it.
+
+| when a route | then |
+| --- | --- |
+| changes in three barriers in a row, with no rest of 100 to 200 ms | It is *contested*. Its decisions still go out at once. One that replaces an unproven one waits for barriers itself, and passes as soon as it is proven. |
+| has 16 fallbacks, or fewer that are large | Its next decision waits until it is proven, however long the barrier stands still. |
+| has had input in three barriers that it waited for, or in two if it has no path. A burst of other routes adds up to 30, or about a second (`node/deciding/patience.rs`). | Its shard's owner asks for a *hold* (`node/holds.rs`): no node acknowledges input of the peers that have done so in the last 10 s, until a barrier is quiet. |
+| is still not proven after six more barriers or 1 s, or sessions are cut off in question after question | The hold is of all peers that have routes, for 0.4 to 3.2 s at most. Four times as long must pass before the next of that kind. |
+
+A hold usually takes two or three barriers. All that we send goes on, and no timer ends a session that is held. Its FIN or reset takes effect afterwards, or a pool
+of sessions could outlast every hold.
+
+[`select/tests/gaps`](../crates/rib/src/select/tests/gaps/mod.rs) searches the real shards, Loc-RIB and export for a message that breaks either rule.

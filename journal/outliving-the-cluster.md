@@ -68,3 +68,10 @@ An outage beyond the gateways is no restart, since the nodes cannot tell it from
 
 It used to apply from a peer's next session, like the other times. But the mark stopped counting at once, so dead routes replaced live ones (bug 612).
 The change now ends the sessions that agreed on it, by the same way as a lowered `max_prefixes`. Dropping only the stale routes would not do: a live peer goes on sending its own, as we have promised to rank them last.
+
+## The rules in full, at ff4447b3
+
+Peers with [graceful restart](../docs/graceful-restart.md) keep our routes until our next End-of-RIB. The map says whether a *restart* is running (`cluster/restart.rs`), and while it is, their first tables wait.
+One begins with each generation, and when a node regains its lease with copies of sessions that may have timed out meanwhile (`sessions/slot/deferral.rs`). A node that was away alone has lost its copies by then.
+Owners list the peers that have sent their tables in the feed, behind those tables. A node is ready when that covers every peer that it remembers, and its shards' decisions have committed (`deciding/deferral.rs`).
+The restart ends when a majority and all nodes in service are ready, or when any node's timer ends.

@@ -39,3 +39,8 @@ Traffic does not count: a burst is over before a full table has been copied, and
   its journal and its part in a withdraw barrier from thread to thread. On three nodes, the reference load was no slower with all feeds on one thread than
   with three threads for sessions (4.0 and 6.3 s, in single runs on a busy machine).
 - **Keeping a group's clients on few nodes.** The kernel's filter finds a slot from the address alone, and a slot holds peers of any groups. It would take a table of peers in the map and in the filter.
+
+## The rules in full, at ff4447b3
+
+Each slot and shard has a *home* in the map, and a node that is added or removed changes only its own share of those. While all nodes are fit, the leader gives some slots
+new homes if their node has a half more than its share of sessions and routes (`cluster/leader/balancer.rs`). They then move as in a drain.

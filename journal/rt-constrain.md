@@ -96,3 +96,13 @@ They now use the session's filter, and `why` has the answer `not-asked-for`. `te
 ## GoBGP
 
 GoBGP 3.10 crashes on `vrf del` while it holds a default target. So a group can be sent the memberships themselves, which `interop-services` does.
+
+## The rules in full, at ff4447b3
+
+Under [RT-constrain](../docs/families.md#rt-constrain) a view also names a *filter*, made from the peer's memberships (`rib/export/filters.rs`). A new filter is a difference like any other.
+Peers with different filters stay in one update group, and [each pays for what it is sent](rt-constrain.md).
+
+- **One peer's backlog** is found through each page's index from targets to homes (`rib/loc_rib/targets.rs`).
+- **A step that several need** is encoded once, sorted by targets, and each takes its slices (`rib/export/by_target.rs`, `demand.rs`).
+- **The latest changes** are a chain of such steps, and every view begins a link (`rib/export/chain.rs`). So peers share them without asking at the same time.
+  While the tables grow, the floor waits for the last peer that follows it.

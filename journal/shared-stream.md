@@ -58,3 +58,17 @@ The model again, on a machine so busy that only processor time means anything. O
 - While a slot has a joiner, or a copy on a suspended node, its sessions are on wants and offers.
 - A pass that has nothing for a group still crosses the links, to move its members' views.
 - A head goes on pulling for a member that has stalled, until that asks again or ends.
+
+## The rules in full, at ff4447b3
+
+A pass then costs one frame for each client, and otherwise only work for each update group (`node/stream.rs`).
+
+- **One head** pulls for all of a node's sessions that have the same update groups. The offer that makes a session level with it invites that session.
+- **A pass crosses each standby's link once,** uncut. A member gives its slices to TCP when the standbys of its own slot hold the pass (I2). No pass waits for an earlier one.
+- **Every copy cuts the slices itself,** by the peer's address, so clients that send routes are members too. The journal says where a session joined, how far it has come every 256 KiB and with each floor, and that it left.
+- **A KEEPALIVE** has its place between two passes in the journal. The member takes no pass until that has committed.
+- **A new owner** ends each membership with all the passes that it holds. Those include all that were sent.
+- **A member leaves** when it is 512 KiB or half a second behind, asks for a refresh, gets a filter of route targets, or its slot gets a joiner.
+- **A stream ends** at a pass over 256 KiB, at new rules, or when more passes wait for a link than it has credit for. Sessions return with their next offer.
+
+Kept passes count as the sessions' output, in the share for routes. Many streams in a small budget record sooner, and may lag by less.

@@ -39,7 +39,7 @@ The manual states only the outcomes. These are the rules behind them, as of ff44
 A session whose copies are all out of reach is given up
 after 10 s in which the majority has heard none of those that were taken out last.
 
-The cluster log says of each [slot](../docs/architecture.md#words) whether it has sessions and whether they have sent routes, before either is acknowledged.
+The cluster log says of each [slot](words.md) whether it has sessions and whether they have sent routes, before either is acknowledged.
 
 | those nodes hold all copies of | what the other peers see, until one of the nodes returns or 10 s have passed |
 | --- | --- |

@@ -71,3 +71,25 @@ An idle node with 75 sessions took 3.5% of a core with one thread and 4.9% with 
 
 One thread applies the log and encodes, and one decides. A slot's thread follows from its number, so two busy feeds can share one while others idle.
 With small batches each hop between threads is a wake-up, and four nodes spend 13 cores on a burst that one thread each did on four.
+
+## The rules in full, at ff4447b3
+
+- **Sessions** are divided by slot into *groups*, each with its journals, its TCP and a packet socket, to which the kernel sorts
+  its segments. A step visits only the sessions that something has happened to, and of those that wait for a turn at sending only the first 128.
+  A tick every 50 ms visits those that are not idle. An idle session *sleeps* until its next timer, and reports take it from its slot's *summary* (`sessions/slot/ticks.rs`).
+  In a group of over 512, one that only sends gets every fourth tick, and summaries are renewed at every fifth.
+- **Encoders** divide the update groups between them, once there are over four (`exporting/seats.rs`). There are as many as threads, at most eight, and one for each 512 MiB of the budget.
+  Each has its own cache and streams. They take each step of exporting side by side, on further threads, while the table stands still.
+- **One Loc-RIB** serves all. A session that is in no stream leaves a *want*, which says what its peer holds, once its last output has committed
+  and is nearly sent. It gets one *offer* of slices as soon as the table differs from that.
+- **Threads take up a new map at different moments.** So a message waits until its reader has the map that it was written under. Sessions get
+  their maps from replication, behind the records that it acknowledged under the last one. A withdraw barrier is answered once every group has drained.
+  Each thread checks the lease for every frame that it sends.
+- **Queues** between stages are counted in bytes. Their producers stop, and packets are dropped.
+- **A stuck thread** has its own watchdog. The node vouches for itself only while all threads tick, so the cluster takes it out.
+
+Each group has a *sender* thread, or a lone group two, which cuts, signs and sends its signed passes (`stratus/packets/senders.rs`). Its queue counts as the card's, and a bare ACK passes it unless that peer has data there.
+The busier the senders are, the longer the advertisement interval (`node/exporting/interval.rs`).
+
+One more thread forwards the packets that are for other nodes, and gathers many peers' bare ACKs for 2 ms. The API has its own ([`run.rs`](../crates/stratus/src/run.rs) lists them all).
+The simulator drives the same stages from a seed, which also draws each node's threads and the delays between them.

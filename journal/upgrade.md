@@ -81,3 +81,9 @@ A peer often sees 200 ms more than the command. That fits its retransmission tim
 - The simulator does not hand over, as the command and the waiting live in the runtime. The lab can go over and back before every death in any scenario or case instead.
 - Input that has arrived and is not acknowledged stays behind. Carrying it would spare some peers their timeout.
 - The shadow sends no probes, since their way back through the router ends at the other cluster's address.
+
+## The rules in full, at ff4447b3
+
+A second cluster [takes the sessions over](../docs/upgrade.md). Each cluster's map has its *duty* (`cluster/safety/duty.rs`), and a silent one gives no stage a lease. `stratus upgrade` carries each Adj-RIB-In to a *mirror* session there,
+and compares a digest of what both would send of each route. In the pause the old cluster acknowledges no input, both tables come to rest, and the old slots are *sealed*: nothing more enters their journals.
+Each session then replaces its mirror. One entry in the old log commits that.

@@ -71,3 +71,21 @@ The log showed the second and third. We found the others by reading, and mended 
 - The flap and the load must become as fast as they were. A join is not paced at all, and is at the limit of 100 ms.
 - Many peers that flood at once each have the least credit, so the queue grows with their number.
 - Stale routes that die after a graceful restart, a change of export policy and a client's own first table are not paced. That client's changes wait for its pass.
+
+## The rules in full, at ff4447b3
+
+A session may have only as much acknowledged input on its way as the cluster exports in about 50 ms (`node/pacing.rs`). A *marker* follows its routes
+to every node, which answers once it has decided and sent them. The rest of a flood waits at the peer, behind a window that ends soon after the credit, so no other peer's change, and no withdraw
+barrier, is behind it. What comes of a session's end or of a new import policy is paced in the same way. A slow client sets nobody's pace.
+A long import policy lowers its peers' credit, by what it can make of a byte at worst.
+Credit counts prefixes rather than bytes, and between sites it covers six round trips more. It starts at 320,000 prefixes a second at any distance, so a spike needs no warming up.
+No flood is slowed below 58,000 prefixes a second until the queue reaches 250 ms. That is what others wait on a cluster that is short of processors, or behind many or costly floods.
+
+
+Every node pays for each decision, so shards *postpone* a flood's unicast routes, and changes to them [merge](merging-floods.md) (`rib/select/postponed.rs`).
+
+- **A flood** is the input of a peer that has to wait for us, once it has brought 512 new routes or 4,096 withdrawals in a row (`session/backlog.rs`). Churn is none, nor are routes with long attributes. Any other input has its route decided at once.
+  Only some 16,000 of its routes are acknowledged ahead of the parser, as barriers wait for those.
+- **A round** gathers until floods pause for 50 ms, or for 5 s. After a withdraw barrier it decides at the pace of a sweep. Those decisions are proven, and need no fallback.
+  All nodes go through the table's positions abreast, so routes with equal attributes still share UPDATEs (`select/round.rs`).  A shard postpones 8,192 routes of a family at most, and none while routes take three quarters of their memory.
+- **The log states** for each shard an index, and that shard postpones only what was acknowledged after it (`loc_rib/postponed.rs`). Each round raises it. End-of-RIB, the end of a refresh and the end of a restart wait until all shards have passed the index at which they began.

@@ -98,3 +98,10 @@ The manual states only the outcomes. These are the rules behind them, as of ff44
 - A node that keeps failing, or crashing, is damped: it must be healthy for 0.3 s before it gets its work back, and twice as long after each further failure, up to 20 s. It does not wait where sessions would end for that: a last copy waits for 1 s at most, and there is no wait for a new process while some session has only one copy, or for a node whose way to the peers is back while no other's works. If that last one is out of service, it needs 2 s of health.
 
 Among more than 5,000 peers some are always dead, which looks just the same. There a door or a rack is tried only while a thousandth of the cluster's peers are silent at one owner (fewer on over 15 nodes), or for a peer whose ACKs come and whose data does not.
+
+## The rules in full, at ff4447b3
+
+Each node visits the others in turn with full-size probes (`node/steering/probes`): straight across the segment, and through the router to a door.
+It announces them over the nodes' own link, so the receiver knows what was lost. Comparing the ways shows whether a node cannot send or cannot
+receive, and the failure detector then moves its sessions, or only its doors. A door carries packets round a way that is broken.
+Whatever the probes miss, a session notices itself: after two timeouts its standbys send for it (`session/detour.rs`), with no change of owner.

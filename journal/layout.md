@@ -1,0 +1,41 @@
+# Which code lives where
+
+## The problem
+
+A design review of f675947c found the configuration's history, rollback and events inside the HTTP API, where only tests of whole nodes reached them.
+It also found circles of imports, and proposed crates for control, sessions and ingress. At ff4447b3 `api` had forty files side by side.
+A script that resolves each `use` and qualified path, without tests, found circles between the top-level modules of ten crates.
+
+## What was done
+
+- **`control` is a crate.** It takes the time and random numbers as arguments. The rules for a change were spread through one `async` handler, between its waits.
+  They are now methods of `Running`, with direct tests. The simulator can link the crate, but does not drive it yet.
+- **Maintenance had little to move.** The review listed it, but `cluster` already judges drains and removals. `last_resort.rs` held only `cluster stop`, so it became `nodes/stop.rs`.
+  The configuration with which a lost cluster goes on is `control/recovery.rs`.
+- **`stratus` and `config` have no circle left.** Most came from helpers that lived in the file which called everything else: `run.rs`, and `build.rs`.
+  One needed an interface: the dialer held the handle of all threads, and now names the three calls that it needs.
+- **Long files were split** where whole functions had a job of their own. That shortens the files, but not the objects.
+
+The recorded protocol changed only in one type's module path.
+
+## Why sessions and ingress are not crates
+
+This was read and counted, not built. Neither imports another stage. What stands in the way:
+
+1. `sessions` imports 21 of `node`'s other top-level modules, and `steering` 10. `worker` imports both. So a third crate must go below them, with the bus, the view, the feed, pacing and the rest.
+2. That is no narrow interface: about 4,300 lines, with some 370 items and fields that are `pub(crate)`. Sessions use 19 names of `bus/messages.rs` alone, among them the inbox of every other stage.
+3. `worker` reads `Session` and `Slots` directly, for commands, BMP and the upgrade.
+4. `Slots` has 38 fields, and methods in 20 files. A crate around it would not make it small.
+
+The order that should work: give `Slots` an output enum of its own, which the worker routes to the bus; put the worker's reads behind a few queries; then move the files. `steering` is the easier one to begin with.
+
+## Circles that remain
+
+| crate | circle | what would end it |
+| --- | --- | --- |
+| `bgp` | `family`, `nlri`, `update` and their neighbours | `Family` leads to each codec, and each codec names `Family` and `Verdict`. Keeping the enum apart from the table would make a new family edit two lists, so this one is kept. |
+| `rib` | `inspect` with `loc_rib`, `adj_in` and `export`; `batch` with `loc_rib` | Part the excerpts and change logs, which the tables write, from the queries that read them. Move `Home` down. |
+| `cluster` | `safety` with `map`, `change` and `links`; `map` with `restart` | `safety` holds both plain types (`Duty`, `Releases`) and the state machine above them. Move the types down. |
+| `tcp` | `budget` and `connection` | Each connection carries its `Share`. Move that, with `Witness` and `Age`, below both. |
+| `node` | `bus` and `stream` | Move `EncodedOrder` down. |
+| `bmp`, `wire`, `guard` | one pair of files each | `monitor` and `difference`, `batch` and `segment`, `run` and `watchdog`: one name each points back. |
