@@ -4,7 +4,7 @@
 
 Bug 5 gave a policy version to changes of import, and to those that may end a session. All others replaced the export rules at once. Eleven
 bugs then showed that the list could not be made whole (211, 212 and 224 to 232): any decision may be out of date when a change comes, and the
-end of a session reached all shards before the rules that went with it. [The architecture](../docs/architecture.md#when-the-configuration-changes) now
+end of a session reached all shards before the rules that went with it. [The architecture](../docs/architecture.md#configuration-changes) now
 says what a peer may be sent, and how that is kept.
 
 ## Options

@@ -10,7 +10,7 @@ together. We had the shard hold changes back, so that each would be decided, and
 
 ## What we do
 
-[The architecture](../docs/architecture.md#when-a-withdrawal-is-justified) has the rule. All input is applied at once, in order. A route is proven by a barrier
+[The architecture](../docs/architecture.md#withdrawals) has the rule. All input is applied at once, in order. A route is proven by a barrier
 during which it had no input that counts, and by nothing else. Each shard reports on its own, when its decisions are proven or replaced.
 
 A peer could starve that by flapping, so a shard's owner can have input held. **No answer rests on a hold.** It only makes a quiet barrier likely.

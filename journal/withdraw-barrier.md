@@ -78,5 +78,5 @@ The manual states only the outcomes. These are the rules behind them, as of ff44
 Peers that flap can lengthen that wait, but cannot keep another peer's withdrawn route alive. A session that is reset
 first has its acknowledged input parsed. A path that comes and goes while a withdrawal waits may be advertised for a moment,
 as an ordinary reflector would have done. Either way the withdrawn route goes: if need be, the ACKs of those who flap
-[wait for a moment](../docs/architecture.md#when-a-withdrawal-is-justified). If that will not do, everybody's wait, for seconds at worst and a fifth of the time at most,
+[wait for a moment](../docs/architecture.md#withdrawals). If that will not do, everybody's wait, for seconds at worst and a fifth of the time at most,
 and no session ends for that. The changes of a prefix that keeps changing, a switch to its backup included, go out up to 200 ms late.
