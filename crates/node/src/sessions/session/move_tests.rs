@@ -327,6 +327,26 @@ fn an_idle_session_sleeps_between_its_keepalives_and_still_ends_on_time() {
     assert!(!cluster.run(0.4));
 }
 
+/// Bug 740.
+#[test]
+fn a_keepalive_that_fell_due_behind_a_closed_window_follows_whatever_else_is_sent() {
+    let mut cluster = Cluster::new(9, Answer::Stuck);
+    for (answer, seconds) in [(Answer::Stuck, 2.0), (Answer::AllIsWell, 0.3)] {
+        cluster.run(0.1);
+        cluster.answer = answer;
+        let update = bgp::end_of_rib(bgp::Family::ALL[0]);
+        let end = cluster.owner.replica.written + update.len() as u64;
+        cluster.owner.fsm.send(update);
+        for _ in 0..(seconds / TICK.as_secs_f64()) as u32 {
+            assert!(cluster.run(TICK.as_secs_f64() / 2.0));
+            let (tcp, now) = (&mut cluster.owner.transport.tcp, cluster.now);
+            while tcp.poll_transmit(now).is_some() {}
+        }
+        let keepalives = (cluster.owner.replica.written - end) / bgp::KEEPALIVE.len() as u64;
+        assert_eq!(keepalives, u64::from(matches!(answer, Answer::AllIsWell)));
+    }
+}
+
 #[test]
 fn a_copy_that_is_made_while_the_session_sleeps_has_the_time_on_its_timers() {
     let mut cluster = Cluster::new(90, Answer::Sparingly);

@@ -36,6 +36,8 @@ impl Session {
                 self.expire(timer, tick.now);
             }
         }
+        let is_overdue = (self.deadline(Timer::Keepalive)).is_some_and(|at| at <= tick.now);
+        self.timers.owes_keepalive |= is_overdue && sample.is_window_full;
         if self.fsm.is_closing() && self.transport.has_closed(&self.replica) {
             self.fsm.finish();
         }
@@ -80,6 +82,7 @@ impl Session {
         let is_due = self.may_keep_alive(now);
         if is_due {
             self.fsm.send(bgp::KEEPALIVE);
+            self.timers.owes_keepalive = false;
             self.timers.note_output(&self.fsm, now);
         }
         is_due
