@@ -1,4 +1,4 @@
-//! What a client may be sent, as docs/architecture.md has it under "When the configuration changes".
+//! What a client may be sent, as docs/architecture.md has it under "Configuration changes".
 //!
 //! The judge knows what the sources sent, the operator's commands, and what the clients read. It knows
 //! nothing of versions, shards or barriers. Every message is acknowledged as it is sent, so all are in one order.

@@ -58,7 +58,7 @@ impl Arguments {
 pub(super) enum Command {
     /// Run one node. After SIGTERM it serves on until the others can do without it, and then exits
     Run {
-        /// Gives the cluster's id, this node's entry, and the nodes to call. The saved configuration is the one in force
+        /// Gives the cluster's id, this node's entry, and the nodes to connect to. The saved configuration is the one in force
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         /// Which of the configuration's nodes this is
@@ -130,7 +130,7 @@ pub(super) enum Command {
     },
     /// Show who has asked for which change or action, and what came of it
     Audit,
-    /// Try what failover depends on: the kernel, the gateways, the switch, and that the VIP can move
+    /// Check what failover depends on: the kernel, the gateways, the switch, and that the VIP can move
     Doctor(super::doctor::Doctor),
     /// Translate the configuration of an FRR, BIRD or Junos reflector, and list what it cannot take. No node is asked
     Import(super::migrate::Import),
@@ -198,7 +198,7 @@ pub(super) enum Show {
     },
     /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
     Cluster,
-    /// The RPKI caches, and how many ROAs routes are held against
+    /// The RPKI caches, and the number of ROAs in use
     Rpki {
         /// Also list the ROAs that cover this prefix or address
         prefix: Option<String>,
@@ -272,7 +272,7 @@ pub(super) enum Configure {
     },
     /// Keep a change that was made with --confirm-within
     Confirm {
-        /// Refuse unless this is the version on trial. Default: the last that this account made or listed
+        /// Refuse unless this is the version that awaits confirmation. Default: the last that this account made or listed
         #[arg(long, value_name = "NUMBER")]
         if_version: Option<u64>,
         /// The same for a revision from `config history`, which no restore uses again
@@ -289,7 +289,7 @@ pub(super) enum Configure {
         #[command(flatten)]
         options: ChangeOptions,
     },
-    /// List the versions that can be gone back to
+    /// List the versions that you can roll back to
     History,
     /// Print the configuration, without its passwords
     Show {
@@ -387,7 +387,7 @@ pub(super) enum Node {
     Undrain {
         /// The node's name
         name: String,
-        /// Let it even so, although peers may be closed
+        /// Undrain it anyway, although peers may be closed
         #[arg(long)]
         force: bool,
     },
@@ -429,9 +429,9 @@ pub(super) enum Node {
 
 #[derive(Subcommand)]
 pub(super) enum Cluster {
-    /// Begin a cluster, from a file or from a saved state. Run it on one node, before that starts
+    /// Create a cluster, from a file or from a saved state. Run it on one node, before that starts
     ///
-    /// It draws a new id, and writes it into this node's file and data folder. Give the other nodes
+    /// It generates a new id, and writes it into this node's file and data folder. Give the other nodes
     /// the same id in their files, and start them all.
     Create {
         #[command(flatten)]
@@ -443,7 +443,7 @@ pub(super) enum Cluster {
         /// Leave these nodes of that state out
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', requires = "from")]
         without: Vec<String>,
-        /// Keep it silent, beside a cluster that speaks, until `stratus upgrade run` gives it the sessions
+        /// Send nothing to peers until `stratus upgrade run` hands over another cluster's sessions
         #[arg(long, conflicts_with = "from")]
         shadow: bool,
     },
