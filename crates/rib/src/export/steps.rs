@@ -6,7 +6,7 @@ use guard::Suspects;
 use ids::LogIndex;
 
 use super::{
-    cache::{Cache, Made, Name, Takers, Verdict},
+    cache::{Cache, Life, Made, Name, Takers, Verdict},
     chain::Chains,
     chunk::ChunkMeter,
     convoy::Convoys,
@@ -150,15 +150,23 @@ impl Steps {
             if let (Verdict::Send(_), None) = (verdict, step.filtering) {
                 self.groups.meet(group).frontier = (step.name.from, step.name.span.end);
             }
-            (self.cache).insert(
-                step.name_for(group),
-                verdict.clone(),
-                step.now,
-                step.is_near && !self.groups.sieve.has_many_like(group),
-            );
+            let life = self.life(step, group, groups.len());
+            (self.cache).insert(step.name_for(group), verdict.clone(), step.now, life);
         }
         self.has_room();
         Some(verdicts.swap_remove(own(&groups)?))
+    }
+
+    /// How long a step is kept that was encoded for so many groups at once.
+    fn life(&self, step: &Step<'_>, group: &UpdateGroup, groups: usize) -> Life {
+        let is_for_few = groups == 1
+            && step.name.scope != Scope::Whole
+            && step.name.takers == Takers::Unfiltered;
+        match step.is_near {
+            true if !self.groups.sieve.has_many_like(group) => Life::Near,
+            false if is_for_few && !self.cache.serves_slow_peer => Life::Brief,
+            _ => Life::Long,
+        }
     }
 
     /// The groups to encode a step for, in their order.

@@ -3,7 +3,7 @@
 use bgp::{Family, NO_ADVERTISE};
 
 use super::{bench::*, wire::Event};
-use crate::{Pace, test_names as names};
+use crate::{Pace, limits::IDLE_TRIMS, test_names as names};
 
 #[test]
 fn small_changes_overtake_a_first_table_wherever_they_lie() {
@@ -188,4 +188,25 @@ fn a_node_that_is_behind_waits_and_one_that_has_forgotten_refuses() {
     bench.tidy(&[]);
     assert_eq!(bench.pull(&mut peer, Pace::AT_ONCE), crate::Pulled::Unknown);
     assert_eq!(peer.take(), []);
+}
+
+#[test]
+fn missed_changes_stay_cached_for_long_only_if_a_slow_peer_has_taken_them() {
+    for are_slow in [[false, false], [true, false], [false, true]] {
+        let mut bench = Bench::loaded(1000);
+        let peers = [1, 2].map(|it| bench.joined(Peer::new(it)));
+        (0..=IDLE_TRIMS).for_each(|_| bench.exporter.trim());
+        bench.decide(table(0..1000, 1));
+        for (mut peer, is_slow) in peers.into_iter().zip(are_slow) {
+            bench.pull(
+                &mut peer,
+                Pace {
+                    is_slow,
+                    ..ONE_STEP
+                },
+            );
+        }
+        (0..IDLE_TRIMS).for_each(|_| bench.exporter.trim());
+        assert_eq!(bench.exporter.cached_bytes() > 0, are_slow.contains(&true));
+    }
 }
