@@ -112,6 +112,12 @@ impl Timing {
         (self.heartbeat() * 12 / 5).max(self.dead_after() * 3 / 10)
     }
 
+    /// The silences of its leader in which a follower greets all nodes as often as heartbeats come. They
+    /// begin in time for the others to vouch for it, and last until a cut link has had its remedy.
+    pub(crate) fn greets_often(self) -> std::ops::Range<Duration> {
+        self.heartbeat() * 3 / 2..self.dead_after() * 8
+    }
+
     /// How often a suspect is asked until then, so that a few lost datagrams suspend nobody.
     pub(crate) fn heartbeat_retry(self) -> Duration {
         self.heartbeat() * 3 / 20

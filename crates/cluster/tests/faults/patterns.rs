@@ -8,13 +8,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::world::{World, id, ms};
 
 #[derive(Clone, Copy, Debug)]
-enum Loss {
+pub(crate) enum Loss {
     All,
     OneWay,
     Large,
 }
 
-fn lose(world: &mut World, loss: Loss, (a, b): (usize, usize)) {
+pub(crate) fn lose(world: &mut World, loss: Loss, (a, b): (usize, usize)) {
     match loss {
         Loss::All => [(a, b), (b, a)]
             .into_iter()

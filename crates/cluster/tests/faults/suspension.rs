@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stratus_cluster::{NodeState, Role};
 
+use crate::patterns::{Loss, lose};
 use crate::world::{World, id, ms};
 use crate::zones::in_zones_apart;
 
@@ -87,6 +88,20 @@ fn lost_datagrams_suspend_nobody() {
     world.loss = (0..16).map(|node| (node, 0.005)).collect();
     world.run(ms(60_000));
     assert_eq!(world.checker.suspensions, 0);
+}
+
+/// Bug 741. Were it suspended, further cuts could leave its sessions with no whole copy in the majority.
+#[test]
+fn a_node_that_only_loses_its_link_to_the_leader_is_not_suspended() {
+    for seed in 0..8 {
+        let mut world = World::running(5, seed);
+        world.run(ms(2500 + 11 * seed));
+        let link = (world.leader(), world.followers()[seed as usize % 4]);
+        lose(&mut world, Loss::All, link);
+        world.run(ms(2000));
+        let checker = &world.checker;
+        assert_eq!((checker.suspensions, checker.tenures_ended), (0, 1));
+    }
 }
 
 /// Bug 675. Credit is taken back between the spikes, so each of them overfills every link for a moment.

@@ -88,6 +88,10 @@ impl Membership {
         }
     }
 
+    pub(crate) fn misses_leader(&self, local: &Local) -> bool {
+        self.election.misses_leader(local)
+    }
+
     pub(crate) fn note_traffic(&mut self, from: NodeId, at: Instant) {
         let last = self.heard.entry(from).or_insert(at);
         *last = at.max(*last);
