@@ -314,3 +314,5 @@ A second reader, who wrote none of these changes, compared them with 97dcb383. T
 | the lab's limit for P3 | A client that always reads slowly also gets the time that its bytes take. | As strict for the clients that it had. For the new ones the limit grows with all that we send in the phase, so it is looser than 30 s from their last backlog. |
 | `backlog.rs` | Churn is no flood, and a withdrawn table counts sooner. | They follow the rule, and show nothing of peers. |
 | `many_locations_take_nodes_out`, `hand-over` | Over 256 locations are possible, and the churn lasts 10 s. | The first is as strict. The second is new: its upgrade may now take 10 s, and not 3. |
+| `backlog.rs`, again | The churn that must be no flood has one withdrawal or new route in twenty. Pure replacements are now [a flood](joins-under-change.md). | It follows the rule, and shows nothing of peers. |
+| export's search | A peer that reconnects in the closing churn sends its memberships. | As strict: the bound on its marker is the same. |

@@ -21,7 +21,7 @@ In the first row the workers were busy for 80 to 96% of the time. So work binds,
 ## What we do
 
 - **The session labels a flood.** Its peer has to wait for us, and has sent 512 new routes or 4,096 withdrawals in a row. No rate would do: on a busy machine a paced flap and a burst both bring 100,000 routes a second.
-  A flood that only replaces routes is paced as before.
+  A flood that only replaces routes [was added later](joins-under-change.md).
 - **Shards gather floods in rounds,** until they pause or for 5 s. Markers then return quickly, and credit grows to what parsing can take. One barrier proves all that was gathered, which saves every node a fallback and a second change.
 - **A postponed route counts as queued,** like one that a sweep has found. So no rule of the withdraw barrier or of policy versions changes. Input without the label has its route decided at once, also if its path loses.
 - **The log says since when each shard postpones,** and a shard does not begin before that statement has come back and a barrier has followed. A table begins with a proof that its node is current, so it sees every statement that matters.
