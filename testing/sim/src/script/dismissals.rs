@@ -50,9 +50,15 @@ impl Script {
         others.try_for_each(|source| self.world.flap(source))
     }
 
+    fn change_others_routes(&mut self, peer: usize) -> Verdict {
+        let prefixes = self.world.plan.prefixes.clone();
+        let mut others = self.world.sources().into_iter().filter(|&p| p != peer);
+        others.try_for_each(|source| self.world.announce(source, &prefixes))
+    }
+
     pub(super) fn expect_message(&mut self, peer: usize) -> String {
         // Every length up to the limit of 255 bytes, in characters of one byte and of two.
-        let message = format!("p{peer}{}!", "é".repeat(self.dice.within(0..127)));
+        let message = format!("p{peer:02}{}", "é".repeat(self.dice.within(0..127)));
         self.world.checks.sessions.dismissal = Some((peer, Cause::Shutdown(message.clone())));
         message
     }
@@ -157,6 +163,10 @@ impl Script {
                 "send hold timer",
                 "p{peer} has taken no byte since {since:?}, and still has its session"
             );
+            // Merged flaps may have sent it nothing, and KEEPALIVEs alone outlast a run's events.
+            if tcp.advanced + millis(200) > self.world.now {
+                self.change_others_routes(peer)?;
+            }
             self.world.run_for(millis(200))?;
         }
         self.wait_at_most(SOON, |world| world.has_expired(peer))?;
