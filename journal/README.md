@@ -25,6 +25,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why do a node's sessions share one window? | [one-window](one-window.md) |
 | How is a long or lossy path filled? | [far-peers](far-peers.md) |
 | What does a burst wait for, and how far is it from its roofline? | [burst-latency](burst-latency.md) |
+| Where does a burst wait between sites? | [far-bursts](far-bursts.md) |
 | What does TCP-MD5 cost, and why? | [signing](signing.md) |
 | How do standbys stay exact copies? | [session-journal](session-journal.md) |
 | How much may be on a link between nodes, and who goes first? | [link-credit](link-credit.md) |
