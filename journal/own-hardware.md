@@ -12,3 +12,6 @@ On one machine, all nodes and peers share 32 cores, and threads of the lab suppl
 3, 6 and 12 nodes, each on its own virtual machine: the fewest that put one, two and four nodes in each of three sites.
 `apart-sites` runs signed, with the sites 20 ms apart and as many clients as the links carry. `apart-policies` makes encoding the limit.
 Kernel TCP between the same machines gives the links' own limit. We aim at three runs of each figure.
+
+After the first runs there is a third question. With 1,200 clients the burst has a tail of seconds, though neither processors nor links are full.
+Is that [the common window](one-window.md#on-a-machine-that-is-short-of-processors), or lost packets? A build with the window switched off takes turns with the usual one.
