@@ -8,8 +8,10 @@
 //! machine answers ARP for its own.
 
 use std::fs;
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
@@ -20,6 +22,7 @@ use crate::network::{Network, UPLINK, mesh_port, segment_port};
 use crate::{Namespace, PEERS_INTERFACE, Rig, tool};
 
 const VXLAN_PORT: u16 = 4789;
+const CLEANUP_LIMIT: Duration = Duration::from_secs(5);
 
 /// The machines of a rig, and what this one holds.
 #[derive(Clone, Debug)]
@@ -97,9 +100,19 @@ impl Site {
         let on_segment = nodes()
             .map(|(node, host)| (segment_mac(node), host))
             .chain(peers.map(|(number, host)| (peer_host_mac(number), host)));
+        self.await_free_port();
         self.tunnel(&network.switch, "segment", 1, on_segment)?;
         let on_mesh = nodes().map(|(node, host)| (mesh_mac(node), host));
         self.tunnel(&network.switch, "mesh", 2, on_mesh)
+    }
+
+    /// The kernel removes the last run's tunnels in the background. Others may share the port for
+    /// good, so a port that stays taken is no error.
+    fn await_free_port(&self) {
+        let start = Instant::now();
+        while UdpSocket::bind((self.here, VXLAN_PORT)).is_err() && start.elapsed() < CLEANUP_LIMIT {
+            sleep(Duration::from_millis(20));
+        }
     }
 
     fn tunnel(

@@ -186,7 +186,7 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
 
 fn needs_no_talk(fault: &Fault) -> bool {
     use FaultKind::{Drain, KillRack, StaleRestart, Undrain};
-    let numbered = |node: &NodeRef| matches!(node, NodeRef::Number(_));
+    let numbered = |node: &NodeRef| matches!(node, NodeRef::Number(_) | NodeRef::Zone(_));
     fault.nodes.iter().all(numbered)
         && !matches!(fault.kind, Drain | Undrain | KillRack | StaleRestart)
 }

@@ -162,6 +162,7 @@ impl Partners {
         let mut bytes_from_nodes = 0;
         for Partner { totals, .. } in &self.all {
             sum.cpu_s += totals.cpu_s;
+            sum.ingress_failovers += totals.ingress_failovers;
             for (sum, times) in sum.depositions.iter_mut().zip(&totals.depositions) {
                 *sum += times;
             }
@@ -318,6 +319,7 @@ impl Partner {
         }
         let totals = &mut self.totals;
         totals.cpu_s += (now.cpu_s - then.cpu_s).max(0.0);
+        totals.ingress_failovers += now.ingress_failovers.saturating_sub(then.ingress_failovers);
         totals.depositions.resize(now.depositions.len(), 0);
         for (node, total) in totals.depositions.iter_mut().enumerate() {
             let before = then.depositions.get(node).unwrap_or(&0);
