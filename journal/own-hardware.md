@@ -15,3 +15,5 @@ Kernel TCP between the same machines gives the links' own limit. We aim at three
 
 After the first runs there is a third question. With 1,200 clients the burst has a tail of seconds, though neither processors nor links are full.
 Is that [the common window](one-window.md#on-a-machine-that-is-short-of-processors), or lost packets? A build with the window switched off takes turns with the usual one.
+
+The second set of machines was short of processors, and several runs were cut off. A third set, if it is quiet, is to repeat `apart-policies`, and to give 12 nodes with 300 clients and the comparison of windows.
