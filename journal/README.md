@@ -139,7 +139,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why do the simulator and the lab share a reference? | [one-reference](one-reference.md) |
 | How are deaths, floods and far links timed? | [bystanders](bystanders.md), [lab-relay](lab-relay.md) |
 | What keeps an old bug from coming back, and does each attack bite? | [tests-that-bite](tests-that-bite.md) |
-| How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md), [their figures](figures-from-separate-machines.md) |
+| How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md), [their figures](figures-from-separate-machines.md), [own-hardware](own-hardware.md) |
 | What does an hour of faults do? | [chaos](chaos.md) |
 | How are the figures taken, and against what? | [measuring](measuring.md), [first-version](first-version.md) |
 | What can grow, how far, and who pays? | [bounds](bounds.md) |
