@@ -43,6 +43,8 @@ done
 expect_local_pref 80
 before=$(connections)
 [ "$(wc -w <<<"$before")" = 2 ]
+commit=$(stratus --version | sed 's/.*(\(.*\))/\1/')
+[ "$(stratus-lab exec --node 0 -- stratus show cluster | grep -c " $commit\$")" = 3 ]
 
 stratus-lab exec -- stratus-lab fault kill owner-of:198.18.1.7
 configure outside 198.18.1.7 64500 65000,120

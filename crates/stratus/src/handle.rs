@@ -52,6 +52,14 @@ pub(crate) struct Handle {
     pub(crate) kept: Arc<Mutex<Vec<String>>>,
 }
 
+/// A node's figures, from those of its threads.
+pub(crate) fn node_stats(parts: Vec<Stats>) -> Stats {
+    Stats {
+        commit: crate::COMMIT.to_owned(),
+        ..Stats::sum(parts)
+    }
+}
+
 impl Handle {
     /// Runs `action` on the control thread.
     pub(crate) async fn on_member<T: Send + 'static>(
@@ -111,14 +119,7 @@ impl Handle {
     pub(crate) async fn stats(&self) -> Result<(Stats, Vec<SlotId>), NoAnswer> {
         let parts = self.on_workers(|worker, now| (worker.stats(now), worker.known_slots()));
         let (stats, slots): (Vec<_>, Vec<_>) = parts.await?.into_iter().unzip();
-        let commit = crate::COMMIT.to_owned();
-        Ok((
-            Stats {
-                commit,
-                ..Stats::sum(stats)
-            },
-            slots.concat(),
-        ))
+        Ok((node_stats(stats), slots.concat()))
     }
 
     /// The peers that this node owns, and the slots of which those are all.

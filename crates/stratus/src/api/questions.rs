@@ -173,7 +173,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             let parts = handle.on_workers(|worker, now| (worker.stats(now), worker.share()));
             encode_answer(parts.await.map(|parts| {
                 let (stats, shares): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-                let stats = pins::with_failure(with_resident(Stats::sum(stats)));
+                let stats = pins::with_failure(with_resident(crate::handle::node_stats(stats)));
                 (stats, Share::sum(shares))
             }))
         }
