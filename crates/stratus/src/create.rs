@@ -39,6 +39,8 @@ pub(crate) struct Created {
     pub(crate) id: String,
     pub(crate) nodes: Vec<String>,
     pub(crate) version: u64,
+    /// The nodes that have one address in the file, and another in the cluster's configuration.
+    pub(crate) readdressed: Vec<String>,
 }
 
 pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
@@ -103,7 +105,16 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         id: id.to_string(),
         nodes,
         version: first.version(),
+        readdressed: readdressed(&first.settings().text, &text),
     })
+}
+
+fn readdressed(saved: &str, file: &str) -> Vec<String> {
+    let nodes = |text| config::nodes_of(text).into_iter().flatten();
+    nodes(file)
+        .filter(|(name, address)| nodes(saved).any(|it| it.0 == *name && it.1 != *address))
+        .map(|(name, _)| name)
+        .collect()
 }
 
 fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow::Result<DiskFile> {
@@ -227,6 +238,16 @@ mod tests {
             order.file.metadata().unwrap().permissions().mode() & 0o777,
             0o640
         );
+    }
+
+    #[test]
+    fn a_restore_names_the_nodes_whose_addresses_have_changed_since_the_backup() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = create(&order(folder.path(), [1; 3])).unwrap();
+        assert!(first.readdressed.is_empty());
+        let mut order = order(folder.path(), [1, 2, 1]);
+        order.from = Some(disk::state_in(&order.data_dir));
+        assert_eq!(create(&order).unwrap().readdressed, ["n1"]);
     }
 
     /// Bug 451: a dry run's note goes by it.

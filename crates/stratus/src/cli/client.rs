@@ -151,7 +151,7 @@ impl Connection {
 fn open_socket(path: &Path) -> anyhow::Result<UnixStream> {
     socket::connect(path).with_context(|| {
         let path = path.display();
-        format!("cannot open {path}; only root and the node's own user and group may")
+        format!("cannot open {path}; the node must be running, and only root and its own user and group may connect")
     })
 }
 

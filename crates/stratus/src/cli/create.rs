@@ -43,7 +43,15 @@ pub(super) fn recover(
     create(api, place, Some(own), without, false)
 }
 
-fn text(Created { id, nodes, version }: &Created, order: &Order) -> String {
+fn text(
+    Created {
+        id,
+        nodes,
+        version,
+        readdressed,
+    }: &Created,
+    order: &Order,
+) -> String {
     let (names, file) = (nodes.join(", "), order.file.display());
     let mut text = format!("Created cluster {id} with {names}, at version {version}.\n");
     text += &match nodes.len() {
@@ -57,6 +65,13 @@ fn text(Created { id, nodes, version }: &Created, order: &Order) -> String {
     if order.from.is_some() {
         text += "If a node that you still have is missing from that list, start nothing: its disk may \
                  be newer, so repeat the command there.\n";
+    }
+    if !readdressed.is_empty() {
+        text += &format!(
+            "The saved configuration has other addresses than {file} for {}. Once the cluster runs, \
+             correct them with `stratus config apply`. Until then, a node that restarts may not rejoin.\n",
+            readdressed.join(", ")
+        );
     }
     if !order.without.is_empty() {
         let names = order.without.join(", ");
