@@ -1,0 +1,75 @@
+# The last check of 0.2
+
+**The question.** Does the frozen program, 4937e8a7, keep what the manual promises? The reviewer wrote none of it, and used the existing recorders and judges with fresh seeds.
+Each lab had four cores of a 32-core machine whose load average was 20 to 120, so no time here is a measurement.
+
+**The answer.** Of 52 planned runs, 47 passed. None showed a lost session, a lost route or a wrong route. Three failures came from outdated models.
+[Two are open](#still-open): memory growth in a shortened `chaos`, and an upgrade that gave up under a flood.
+
+## Each promise
+
+All runs are on 4937e8a7. The referee and its services checker are black-box programs in Go, outside this repository, as are the scripts marked *.
+
+| promise | checked by, with seeds | result |
+| --- | --- | --- |
+| P1 to P5 | The referee, with 100 clients and 60 eBGP peers: 1.1 million prefixes (92001) and 100,000 (91016, 92016). A death in the join, a cut-off leader in churn, a pause in a flap, deaths right after an ACK, and a peel. Segments were captured. | held |
+| P1 to P4: no repeat, gap or step back | `output_is_exact` 92002, 92021, 92028, 92037; `crowd_is_exact` 92005, 92023 (signed), 92030 (zones); `herd_is_exact` 92032; `history` 91006, 92011, 92024, 92038; `hand_overs`* 92040; `lives`* 92019; `streams`* 92020 | held |
+| The same in floods; End-of-RIB follows the table; a moving MAC has no gap | `floods_keep_promises` 92004 (noisy), 92022 (zones), 92029 | held |
+| P3 through changes of policy | `content`* 91010; `changes`* 91011 | held, with corrected models |
+| P1 to P5 under random faults | `chaos` 92010, cut to 3 rounds of 60 | held; **its memory limit failed** |
+| P6, P7, P8 | `noisy-neighbour` 92036; `maintenance` 92034; `half-dead` 92035 | held |
+| VPN, EVPN and RT-constrain | The services checker at scale 0.1 with `-ordered`, and in every step a death (92003), a pause (92012) or a cut (92013); `services-small` 92015; `memberships_at_random` 92006, 92027, 92039 | held |
+| ROAs and IGP costs move paths without a gap | `facts_keep_promises` 92014, 92031 | held |
+| Graceful restart: routes outlive the cluster, deferral, long-lived routes, the N bit | `blackout` 92008; `restart_promises` `deferral twice`, `long_lived kill`, `constrained core`, `notified` | held |
+| BFD stays up through a failover, and finds dead peers | `bfd_promises` `together`, `graceful`, `faults`, `states` | held |
+| A hand-over ends no session and sends no table again, whatever dies | `upgrade-deaths` 92007; `upgrade_by_hand` `busy` 92009, `manual same` 92017, `faults routed` 92026; all five rows of `upgrade_promises` | held |
+| A hand-over under a flood | `upgrade_by_hand.py flood apart 92025 3` | **one of three gave up**; no peer was harmed |
+| An unconfirmed change is rolled back | `trial_outlasts_a_stuck_leader`, also with the leader killed; `late_rollback`, `all_nodes_roll_back_at_once`, `confirm_needs_a_home` | held |
+
+A rehearsal on 99cf1d10, with seeds 91001 to 91015, passed 14 of 18 runs. Its four failures are in the next table. Two of its runs had no faults, through a mistyped setting.
+
+## Failures of outdated models
+
+Four outside scripts model 0.1.0, and 0.2 differs on purpose. Each failing seed was run again only with a corrected model.
+
+| script and seeds | what its model lacked | with that corrected |
+| --- | --- | --- |
+| An old copy of `history`, 91006 and 92011 | eBGP peers now get the next hop unchanged (bug 466), and ADD-PATH sends distinct next hops first (478). | Both pass with this repository's `history`. |
+| `hand_overs`, 91007 and 92018 | 478. Only the ADD-PATH client's table differed. | 91007 passes. 92018 was not repeated. |
+| `content`, 91010 and 92033 | 466, 478, mapped next hops, and that multicast prefixes are ignored. | 91010 passes. 92033 was not repeated. |
+| `changes`, 91011 | 478 | Passes. |
+
+**A wrong guess.** The first correction of `changes` chose each further path among the unused next hops only, and 48 routes still differed.
+[The rule](bugs/bug-478-copies-crowd-out-backup.md) is to rank all paths, and then move the first of each next hop ahead. With MED the two differ.
+
+## Still open
+
+- **Memory in `chaos`.** The largest node's peak went from 112 MiB after three minutes of faults to 147 after the closing `peel`. That is 1.31 times, and the limit is 1.2.
+  The limit is meant to start from the thirtieth minute, so the short run does not decide it. But [earlier full runs](chaos.md) failed by a like step in `peel`, or only just passed. The full hour was not run.
+- **An upgrade under a flood.** The first hand-over ended with "the new cluster has not caught up in time", and the old cluster kept serving, as the manual says.
+  The next two succeeded. No session ended, and the table was right. Six nodes shared four cores at a load average of 70, which is the likely cause, but that is unproven.
+
+## The second reading
+
+**The guarantees.** The rewrite since ff4447b3 quotes the five original promises in full. It had lost some smaller promises and limits, which are restored:
+the bound on timers through failovers, the share of time for which ACKs may be held, two promises about memory, several about contained bugs,
+that faulty links are never a shared fault, the grace for a last copy, and the guard against old images.
+Two delays are new and stated: a table that is sent again is batched, and a change waits for its turn in a young first table. Both are within P3's 30 s.
+
+**Changed tests.**
+
+| change | verdict |
+| --- | --- |
+| cdf7b5c0: the search's reconnected peer sends its memberships. | As strict. The bound is the same. |
+| 56579a3d: the simulator fills a deaf peer's buffer with changes. | As strict. The deadline is the same. Shutdown messages still reach 255 bytes. |
+| 0f02bf4d: the test that churn is no flood. | Narrower, on purpose. Churn that only replaces routes is now a flood after 32,768 without catching up, and can wait 5 s. Both sides of the new rule are asserted. |
+| `long_path_filter_restart` gets 600 s in all. | As strict. No assertion changes. |
+| `hand_over_behind_hidden_backup` rests 3 s between rounds, and not 1.5. | The same judge, but **a lighter load**: the backlog no longer piles up. It should not be cited for the old pace. |
+
+The last two were read before they were committed.
+
+## Not tried
+
+16 nodes, 1,200 clients or separate machines; families other than unicast, VPN, EVPN, RT-constrain and BGP-LS; BMP; packet floods and planted bugs (P6);
+bad disks after a loss of power, except in the rehearsal; a hand-over between two different programs; the rolling upgrade; the conversion from 0.1.0.
+The judges' own controls (`SPOIL`) were not run again, and no [known issue](../docs/known-issues.md) was aimed at.
