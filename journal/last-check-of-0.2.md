@@ -35,7 +35,7 @@ Four outside scripts model 0.1.0, and 0.2 differs on purpose. Each failing seed 
 | script and seeds | what its model lacked | with that corrected |
 | --- | --- | --- |
 | An old copy of `history`, 91006 and 92011 | eBGP peers now get the next hop unchanged (bug 466), and ADD-PATH sends distinct next hops first (478). | Both pass with this repository's `history`. |
-| `hand_overs`, 91007 and 92018 | 478. Only the ADD-PATH client's table differed. | 91007 passes. 92018 was not repeated. |
+| `hand_overs`, 91007 and 92018 | 478. Only the ADD-PATH client's table differed. | Both pass. |
 | `content`, 91010 and 92033 | 466, 478, mapped next hops, and that multicast prefixes are ignored. | 91010 passes. 92033 was not repeated. |
 | `changes`, 91011 | 478 | Passes. |
 
