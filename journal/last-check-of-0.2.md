@@ -36,7 +36,7 @@ Four outside scripts model 0.1.0, and 0.2 differs on purpose. Each failing seed 
 | --- | --- | --- |
 | An old copy of `history`, 91006 and 92011 | eBGP peers now get the next hop unchanged (bug 466), and ADD-PATH sends distinct next hops first (478). | Both pass with this repository's `history`. |
 | `hand_overs`, 91007 and 92018 | 478. Only the ADD-PATH client's table differed. | Both pass. |
-| `content`, 91010 and 92033 | 466, 478, mapped next hops, and that multicast prefixes are ignored. | 91010 passes. 92033 was not repeated. |
+| `content`, 91010 and 92033 | 466, 478, mapped next hops, and that multicast prefixes are ignored. | Both pass. |
 | `changes`, 91011 | 478 | Passes. |
 
 **A wrong guess.** The first correction of `changes` chose each further path among the unused next hops only, and 48 routes still differed.
@@ -46,7 +46,7 @@ Four outside scripts model 0.1.0, and 0.2 differs on purpose. Each failing seed 
 
 - **Memory in `chaos`.** The largest node's peak went from 112 MiB after three minutes of faults to 147 after the closing `peel`. That is 1.31 times, and the limit is 1.2.
   The limit is meant to start from the thirtieth minute, so the short run does not decide it. But [earlier full runs](chaos.md) failed by a like step in `peel`, or only just passed. The full hour was not run.
-- **An upgrade under a flood.** The first hand-over ended with "the new cluster has not caught up in time", and the old cluster kept serving, as the manual says.
+- **An upgrade under a flood.** The first hand-over ended with "the new cluster has not caught up in time" at the case's `--timeout` of 20 s, and the old cluster kept serving, as the manual says.
   The next two succeeded. No session ended, and the table was right. Six nodes shared four cores at a load average of 70, which is the likely cause, but that is unproven.
 
 ## The second reading
