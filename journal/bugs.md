@@ -531,5 +531,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 702 | [a released cluster confirmed changes that reached no peer](upgrade.md#found-by-an-independent-tester) | mended |
 | 715 | [clients behind a narrow link kept all floods stopped](bugs/bug-715-narrow-links-stop-floods.md) | mended |
 | 730 | [a flood on starved nodes can end bystanders' sessions](bugs/bug-730-flood-on-starved-nodes.md) | open |
+| 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |
+| 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
+| 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

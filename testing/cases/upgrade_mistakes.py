@@ -24,6 +24,7 @@ from two_clusters import (
     run_row,
     varied_load,
 )
+from wiring import Net
 
 
 def mistakes(net):
@@ -259,4 +260,49 @@ def full(net):
     return found + pair.hand_over() + load.verdict()
 
 
-run_row(mistakes, overtaken, sigterm, misdirected, empty, abandoned, interrupted, full)
+def old_ports(net: Net) -> list[str]:
+    """Bugs 800 and 801: a backup and a version from before a hand-over have the old cluster's ports."""
+    pair = Pair(net, LAYOUT)
+    pair.start()
+    for it in pair.old, pair.new:
+        with open(it.file, "a") as file:
+            file.write('[policy.added]\ndefault = "accept"\n')
+    assert not pair.old.do("config", "apply", pair.old.file)[0]
+    backup = shutil.copy(f"{pair.old.folder(0)}/state", f"{net.files}/backup")
+    assert not pair.hand_over()
+    pair.new.kill()
+    side = pair.old
+
+    def tell(*words: str) -> str:
+        status, text = side.do(*words)
+        say(*words, "->", text)
+        assert not status
+        return text
+
+    def restore() -> None:
+        side.kill()
+        side.create("--from", backup, "--discard-newer")
+        side.start()
+        side.settle()
+
+    def roll_back() -> None:
+        tell("config", "rollback", "1", "--force")
+
+    def undo_wrong_ports() -> None:
+        tell("config", "apply", net.write("wrong.toml", pathlib.Path(side.file).read_text().replace(":7279", ":7379")), "--force")
+        found.extend(failed(wrong_ports_are_not_reported="can take no more" in tell("show", "cluster")))
+        tell("config", "rollback", "--force")
+
+    text = tell("config", "diff", side.file)
+    found = failed(an_equal_file_may_lack_versions="No setting changes" in text and "may lack" not in text)
+    for step in roll_back, restore, roll_back, undo_wrong_ports:
+        step()
+        for node in side.all:
+            side.kill(node)
+            side.start(node)
+            if side.do("wait", "--redundant", "--timeout", "20s", node=node)[0]:
+                return found + [f"after {step.__name__}, n{node} does not rejoin: {side.do('show', 'cluster', node=node)[1]}"]
+    return found
+
+
+run_row(mistakes, overtaken, sigterm, misdirected, empty, abandoned, interrupted, full, old_ports)

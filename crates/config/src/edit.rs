@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, TableLike, Value, value};
 
-use crate::{Config, Error};
+use crate::{Config, Error, NodeAddresses};
 
 /// A `[[node]]` entry that is to be added.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -68,6 +68,27 @@ impl Config {
     pub fn without_node(&self, name: &str) -> Result<Config, Error> {
         let other = |node: &Table| node.get("name").and_then(Item::as_str) != Some(name);
         self.edit_nodes(|nodes| nodes.retain(other))
+    }
+
+    /// This configuration with other values of `address` and `second_address` for some of its nodes.
+    pub fn with_addresses(&self, moved: &[NodeAddresses]) -> Result<Config, Error> {
+        self.edit(|document| {
+            let entries: Vec<&mut dyn TableLike> = match document.get_mut("node")? {
+                Item::ArrayOfTables(tables) => tables.iter_mut().map(|it| it as _).collect(),
+                inline => (inline.as_array_mut()?.iter_mut())
+                    .map(|it| Some(it.as_inline_table_mut()? as _))
+                    .collect::<Option<_>>()?,
+            };
+            for entry in entries {
+                let name = entry.get("name")?.as_str()?;
+                let Some(node) = moved.iter().find(|it| it.name == name) else {
+                    continue;
+                };
+                set_address(entry, "address", Some(node.address));
+                set_address(entry, "second_address", node.second_address);
+            }
+            Some(())
+        })
     }
 
     /// This configuration with `peer` kept down, and told `message`, which may be empty.
@@ -145,6 +166,43 @@ impl Config {
             Error::new(problem, "edit the file, and use `stratus config apply`")
         })?;
         Config::parse_in(&turn, &edited, usize::MAX)
+    }
+}
+
+fn set_address(entry: &mut dyn TableLike, key: &str, address: Option<SocketAddr>) {
+    let Some(address) = address else {
+        entry.remove(key);
+        return;
+    };
+    let (item, mut new) = (
+        entry.entry(key).or_insert(Item::None),
+        Value::from(address.to_string()),
+    );
+    if let Some(old) = item.as_value() {
+        *new.decor_mut() = old.decor().clone();
+    }
+    *item = Item::Value(new);
+}
+
+#[test]
+fn addresses_are_replaced_in_either_layout() {
+    let head = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\n\
+        steering.interface = 'eth1'\n";
+    let moved = |second: Option<&str>| NodeAddresses {
+        name: "a".into(),
+        address: "192.0.2.10:7279".parse().unwrap(),
+        second_address: second.map(|it| it.parse().unwrap()),
+    };
+    for nodes in [
+        "node = [{ name = 'a', address = '192.0.2.10:7179' }] # stays\n",
+        "[[node]]\nname = 'a'\naddress = '192.0.2.10:7179' # stays\n",
+    ] {
+        let mut config = Config::parse(&format!("{head}{nodes}")).unwrap();
+        for node in [Some("198.18.0.1:1"), Some("198.18.0.1:2"), None].map(moved) {
+            config = config.with_addresses(std::slice::from_ref(&node)).unwrap();
+            assert_eq!(crate::addresses_of(config.text()).unwrap(), [node]);
+            assert!(config.text().contains("# stays"));
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use ids::ClusterId;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, ValueDeserializer};
 
@@ -100,15 +100,36 @@ impl OwnFile {
 
 /// The names and addresses of the nodes in a valid configuration. Its other tables are not parsed, as they may be long.
 pub fn nodes_of(text: &str) -> Option<Vec<(String, SocketAddr)>> {
-    const MOST_BYTES: usize = 1 << 20;
     #[derive(Deserialize)]
     struct Entry {
         name: String,
         address: SocketAddr,
     }
+    let nodes = entries_of::<Entry>(text)?.into_iter();
+    Some(nodes.map(|it| (it.name, it.address)).collect())
+}
+
+/// Where a node listens to the others.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct NodeAddresses {
+    /// Its name.
+    pub name: String,
+    /// Its address on the first network.
+    pub address: SocketAddr,
+    /// The same on a second network, if it has one.
+    pub second_address: Option<SocketAddr>,
+}
+
+/// Like [`nodes_of`], with the second addresses.
+pub fn addresses_of(text: &str) -> Option<Vec<NodeAddresses>> {
+    entries_of(text)
+}
+
+fn entries_of<T: DeserializeOwned>(text: &str) -> Option<Vec<T>> {
+    const MOST_BYTES: usize = 1 << 20;
     #[derive(Deserialize)]
-    struct Nodes {
-        node: Vec<Entry>,
+    struct Nodes<T> {
+        node: Vec<T>,
     }
     // A list may also stand before the first heading.
     let (mut is_wanted, mut part) = (true, String::new());
@@ -124,8 +145,7 @@ pub fn nodes_of(text: &str) -> Option<Vec<(String, SocketAddr)>> {
             part.push_str(line);
         }
     }
-    let nodes = toml::from_str::<Nodes>(&part).ok()?.node.into_iter();
-    Some(nodes.map(|it| (it.name, it.address)).collect())
+    Some(toml::from_str::<Nodes<T>>(&part).ok()?.node)
 }
 
 /// Where a table stands. One with a heading reaches to the next heading.

@@ -3,6 +3,7 @@
 //! The HTTP API gathers the inputs, calls this crate, and submits the result to the cluster log.
 //! Whether a node may be drained or stopped is decided in `cluster`, as the log is applied.
 
+pub mod addresses;
 pub mod events;
 pub mod forecast;
 pub mod history;

@@ -1,9 +1,11 @@
 //! The nodes as an operator sees them: their health, their share of the work, and how far a drain has come.
 
-use cluster::{Map, NodeId, Role, Status};
+use cluster::{Map, NodeId, Redundancy, Role, Status};
 use node::observe::Stats;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::addresses::WrongAddress;
 
 /// Who is in service, and who holds what.
 #[allow(missing_docs)]
@@ -18,7 +20,7 @@ pub struct Cluster {
     /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
     #[serde(default)]
     pub duty: String,
-    /// A configured node is out of service, or some sessions lack a standby.
+    /// A configured node is out of service or has a wrong address, or some sessions lack a standby.
     pub degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.
     pub failures_tolerated: usize,
@@ -29,6 +31,9 @@ pub struct Cluster {
     /// Added nodes that are in service, but count towards no majority yet.
     #[serde(default)]
     pub non_voters: Vec<String>,
+    /// While there are any, a node that restarts may not rejoin, so no failure counts as tolerated.
+    #[serde(default)]
+    pub wrong_addresses: Vec<WrongAddress>,
     pub nodes: Vec<Node>,
 }
 
@@ -101,9 +106,18 @@ pub fn name_of(map: &Map, node: NodeId) -> String {
     known.unwrap_or_else(|| format!("{node:?}"))
 }
 
+/// What the operator is told. The log's own figures know nothing of addresses.
+pub fn reported(redundancy: &Redundancy, wrong_addresses: &[WrongAddress]) -> Redundancy {
+    let mut reported = redundancy.clone();
+    if !wrong_addresses.is_empty() {
+        (reported.degraded, reported.failures_tolerated) = (true, 0);
+    }
+    reported
+}
+
 /// The cluster, as the node with this `status` sees it.
-pub fn describe(status: &Status, map: &Map) -> Cluster {
-    let redundancy = &status.redundancy;
+pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) -> Cluster {
+    let redundancy = reported(&status.redundancy, &wrong_addresses);
     let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
     let with_plans = |&id: &NodeId| Node {
         fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))
@@ -133,6 +147,7 @@ pub fn describe(status: &Status, map: &Map) -> Cluster {
         non_voters: (map.settings.nodes.iter().map(|it| it.name.clone()))
             .filter(|it| map.tenure(NodeId::of(it)).is_some() && !status.voters.contains(it))
             .collect(),
+        wrong_addresses,
         nodes,
     }
 }

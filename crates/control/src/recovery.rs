@@ -2,15 +2,16 @@
 
 use anyhow::ensure;
 use cluster::Settings;
-use config::Config;
+use config::{Config, NodeAddresses};
 
 use crate::history::{Entry, History, confirmed_text, former_nodes};
 
-/// The saved configuration and version with which a new cluster goes on `without` some nodes.
+/// The saved configuration and version with which a new cluster goes on `without` some nodes, and with others `moved`.
 pub fn carry_on(
     saved: &Settings,
     mut version: u64,
     without: &[String],
+    moved: &[NodeAddresses],
     entry: impl Fn(String) -> Entry,
 ) -> anyhow::Result<(Settings, u64)> {
     let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
@@ -30,18 +31,19 @@ pub fn carry_on(
     let is_gone =
         |name: &&String| config.node(name).is_none() && former.iter().any(|it| it.0 == **name);
     let without = Vec::from_iter(without.iter().filter(|it| !is_gone(it)).map(String::as_str));
+    // Its rollback would otherwise bring the nodes or their addresses back.
+    let is_unconfirmed = History::decode(&saved.history).confirm_within_s.is_some();
+    if is_unconfirmed && !(without.is_empty() && moved.is_empty()) {
+        let before = Config::parse(&confirmed_text(saved))?;
+        change(
+            &config,
+            &before,
+            "not confirmed before a recovery, so rolled back".into(),
+            true,
+        );
+        config = before;
+    }
     if !without.is_empty() {
-        // Its rollback would otherwise bring the nodes back.
-        if History::decode(&saved.history).confirm_within_s.is_some() {
-            let before = Config::parse(&confirmed_text(saved))?;
-            change(
-                &config,
-                &before,
-                "not confirmed before a recovery, so rolled back".into(),
-                true,
-            );
-            config = before;
-        }
         let mut rest = config.clone();
         for name in &without {
             let names = || Vec::from_iter(config.nodes.iter().map(|it| &*it.name)).join(", ");
@@ -58,6 +60,16 @@ pub fn carry_on(
             format!("went on without {}", without.join(", ")),
             false,
         );
+        config = rest;
+    }
+    if !moved.is_empty() {
+        let comment = "restored with the nodes' addresses from the file";
+        change(
+            &config,
+            &config.with_addresses(moved)?,
+            comment.into(),
+            false,
+        );
     }
     Ok((settings, version))
 }
@@ -69,7 +81,7 @@ mod tests {
     #[test]
     fn it_removes_the_named_nodes_once_and_refuses_an_unknown_name() {
         let without = |saved: &Settings, version, name: &str| {
-            carry_on(saved, version, &[name.to_owned()], |_| Entry::at(0))
+            carry_on(saved, version, &[name.to_owned()], &[], |_| Entry::at(0))
         };
         let saved = node::settings(&Config::parse(&crate::file(4)).unwrap());
         let (smaller, version) = without(&saved, 1, "n3").unwrap();

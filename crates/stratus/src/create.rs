@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use cluster::{ClusterId, DiskFile};
 use config::Config;
+use control::addresses::moved_since;
 use control::history::begin_history;
 use control::recovery::carry_on;
 use serde::Serialize;
@@ -39,7 +40,7 @@ pub(crate) struct Created {
     pub(crate) id: String,
     pub(crate) nodes: Vec<String>,
     pub(crate) version: u64,
-    /// The nodes that have one address in the file, and another in the cluster's configuration.
+    /// The nodes whose addresses come from the file, as the backup has others.
     pub(crate) readdressed: Vec<String>,
 }
 
@@ -58,9 +59,9 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     // Before a source is read, as a running node may still change its own.
     let disk = DataDir::open(&order.data_dir)?;
-    let mut first = match &order.from {
+    let (mut first, readdressed) = match &order.from {
         Some(source) => successor(order, source, id, &text)?,
-        None => from_file()?,
+        None => (from_file()?, Vec::new()),
     };
     let nodes = Vec::from_iter(first.settings().nodes.iter().map(|it| it.name.clone()));
     ensure!(
@@ -105,19 +106,17 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         id: id.to_string(),
         nodes,
         version: first.version(),
-        readdressed: readdressed(&first.settings().text, &text),
+        readdressed,
     })
 }
 
-fn readdressed(saved: &str, file: &str) -> Vec<String> {
-    let nodes = |text| config::nodes_of(text).into_iter().flatten();
-    nodes(file)
-        .filter(|(name, address)| nodes(saved).any(|it| it.0 == *name && it.1 != *address))
-        .map(|(name, _)| name)
-        .collect()
-}
-
-fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow::Result<DiskFile> {
+/// The new cluster's first record, and the nodes whose addresses it takes from the `file`.
+fn successor(
+    order: &Order,
+    source: &Path,
+    id: ClusterId,
+    file: &str,
+) -> anyhow::Result<(DiskFile, Vec<String>)> {
     let read = || anyhow::Ok(DiskFile::decode(&fs::read(source)?)?);
     let old = read().with_context(|| format!("cannot read {}", source.display()))?;
     // Nodes that were added since the source was saved would never be asked what they have.
@@ -139,10 +138,17 @@ fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow:
             .filter(|it| !named.contains(it))
             .cloned(),
     );
+    // The nodes have left a backup's addresses if there was a hand-over since. This node's own state
+    // is up to date, whereas its file need not be right about the other nodes.
+    let own = disk::state_in(&order.data_dir).canonicalize().ok();
+    let is_backup = own.is_none() || source.canonicalize().ok() != own;
+    let mut moved = moved_since(&old.settings().text, file);
+    moved.retain(|it| is_backup && !without.contains(&it.name));
     let (mut settings, version) = carry_on(
         old.settings(),
         old.version(),
         &without,
+        &moved,
         crate::clock::history_entry,
     )?;
     // Whatever `config show` prints, also after a rollback, can then be given to a node.
@@ -162,7 +168,8 @@ fn successor(order: &Order, source: &Path, id: ClusterId, file: &str) -> anyhow:
             "{name} is running at {address}, and is not in the new cluster; stop it first"
         );
     }
-    Ok(old.successor(id, begin_history(settings, rand::random()), version))
+    let first = old.successor(id, begin_history(settings, rand::random()), version);
+    Ok((first, moved.into_iter().map(|it| it.name).collect()))
 }
 
 /// The file may be a link, and may hold passwords, so its place, owner and mode stay.
@@ -240,14 +247,26 @@ mod tests {
         );
     }
 
+    /// Bug 800.
     #[test]
-    fn a_restore_names_the_nodes_whose_addresses_have_changed_since_the_backup() {
-        let folder = tempfile::tempdir().unwrap();
-        let first = create(&order(folder.path(), [1; 3])).unwrap();
-        assert!(first.readdressed.is_empty());
-        let mut order = order(folder.path(), [1, 2, 1]);
-        order.from = Some(disk::state_in(&order.data_dir));
-        assert_eq!(create(&order).unwrap().readdressed, ["n1"]);
+    fn a_backup_is_restored_with_the_files_addresses_and_a_nodes_own_state_with_its_own() {
+        for (is_backup, readdressed, port) in [(true, "n1", 2), (false, "", 1)] {
+            let folder = tempfile::tempdir().unwrap();
+            let first = create(&order(folder.path(), [1; 3])).unwrap();
+            assert!(first.readdressed.is_empty());
+            let mut order = order(folder.path(), [1, 2, 3]);
+            let (own, backup) = (
+                disk::state_in(&order.data_dir),
+                folder.path().join("backup"),
+            );
+            fs::copy(&own, &backup).unwrap();
+            order.from = Some(if is_backup { backup } else { own });
+            order.without = vec!["n2".into()];
+            assert_eq!(create(&order).unwrap().readdressed.concat(), readdressed);
+            let saved = DataDir::peek(&order.data_dir).unwrap();
+            let nodes = config::nodes_of(&saved.settings().text).unwrap();
+            assert!(nodes.iter().map(|it| it.1.port()).eq([1, port]));
+        }
     }
 
     /// Bug 451: a dry run's note goes by it.

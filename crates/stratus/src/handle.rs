@@ -4,8 +4,8 @@
 //! two steps. It must therefore be as short as a step. Long listings are asked for in slices.
 
 use std::{
-    net::IpAddr,
-    sync::{Arc, Mutex},
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Mutex, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -50,6 +50,8 @@ pub(crate) struct Handle {
     pub(crate) stopping: Arc<RwLock<()>>,
     /// The files that the disk's thread last found [kept](crate::disk::DataDir::kept). It may hang, so it is not asked.
     pub(crate) kept: Arc<Mutex<Vec<String>>>,
+    /// This node's address, and that of each other node at its last connection.
+    pub(crate) listening: Arc<Mutex<::control::addresses::Listening>>,
 }
 
 /// A node's figures, from those of its threads.
@@ -61,6 +63,14 @@ pub(crate) fn node_stats(parts: Vec<Stats>) -> Stats {
 }
 
 impl Handle {
+    pub(crate) fn note_address(&self, name: &str, address: SocketAddr) {
+        let mut all = self
+            .listening
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        all.insert(name.to_owned(), address);
+    }
+
     /// Runs `action` on the control thread.
     pub(crate) async fn on_member<T: Send + 'static>(
         &self,
@@ -238,6 +248,7 @@ mod tests {
             stop: Arc::default(),
             stopping: Arc::default(),
             kept: Arc::default(),
+            listening: Arc::default(),
             upgrade: tokio::sync::mpsc::channel(1).0,
         };
         let answer_late = async {

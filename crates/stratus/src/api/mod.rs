@@ -82,10 +82,6 @@ impl View {
     fn time_left(&self, running: &control::Running) -> Option<Duration> {
         running.time_left(self.status.settings_age, unix_time(), now())
     }
-
-    fn describe(&self) -> model::Cluster {
-        control::nodes::describe(&self.status, &self.map)
-    }
 }
 
 /// Serves HTTP, answers other nodes, and keeps watch for events and overdue confirmations.

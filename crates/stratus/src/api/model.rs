@@ -394,4 +394,7 @@ pub(crate) struct Outcome {
     pub(crate) not_tried: Option<String>,
     /// In a dry run: the changes since `if_version`, which applying would overwrite.
     pub(crate) overwrites: Vec<Revision>,
+    /// In a rollback: the nodes that keep their addresses, as they do not listen on that version's.
+    #[serde(default)]
+    pub(crate) kept_addresses: Vec<String>,
 }

@@ -1,5 +1,6 @@
 //! Commands against whole nodes, while those fail.
 
+mod addresses;
 mod answers;
 mod current;
 mod identity;
@@ -83,6 +84,19 @@ async fn a_version_whose_number_was_used_again_has_not_been_seen() {
     assert!(error(propose(&mut bench, after(&undone)).await).contains("could undo"));
     let mine = propose(&mut bench, after(&other)).await.unwrap();
     assert!(mine.applied && propose(&mut bench, back(&mine)).await.unwrap().applied);
+}
+
+/// Bug 801.
+#[tokio::test(start_paused = true)]
+async fn a_file_with_the_settings_in_force_lacks_no_version() {
+    let mut bench = Bench::running(1).await;
+    let text = file(1) + "[policy.p]\ndefault = 'accept'\n";
+    _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    for (text, lacks) in [(text + "# another layout", 0), (file(1), 1)] {
+        let asked = json!({"source": {"text": text}, "dry_run": true});
+        let answer = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        assert_eq!(bench.serve(answer).await.unwrap().overwrites.len(), lacks);
+    }
 }
 
 #[tokio::test(start_paused = true)]

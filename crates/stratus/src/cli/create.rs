@@ -68,8 +68,7 @@ fn text(
     }
     if !readdressed.is_empty() {
         text += &format!(
-            "The saved configuration has other addresses than {file} for {}. Once the cluster runs, \
-             correct them with `stratus config apply`. Until then, a node that restarts may not rejoin.\n",
+            "The backup has other addresses for {}. The cluster uses those in {file}.\n",
             readdressed.join(", ")
         );
     }

@@ -93,6 +93,12 @@ pub(super) fn summary(summary: &Summary) -> String {
             );
         }
     }
+    text.extend(
+        cluster
+            .wrong_addresses
+            .iter()
+            .map(|it| format!("Wrong address: {it}\n")),
+    );
     text.extend(cluster.doubts.iter().map(|it| format!("Unknown: {it}\n")));
     text.extend(cluster.nodes.iter().map(broken_ways));
     for node in cluster.nodes.iter().filter(|node| node.leaving) {
@@ -500,6 +506,10 @@ pub(super) fn history(revisions: &[Revision]) -> String {
 
 pub(super) fn outcome(outcome: &Outcome) -> String {
     let (version, mut diff) = (outcome.version, outcome.diff.to_string());
+    if !outcome.kept_addresses.is_empty() {
+        let names = outcome.kept_addresses.join(", ");
+        diff += &format!("That version has other addresses for {names}. The present ones stay.\n");
+    }
     for unseen in outcome.overwrites.iter().rev() {
         let (version, comment) = (unseen.version, &unseen.comment);
         diff += &format!("This file may lack version {version}: {comment}\n");

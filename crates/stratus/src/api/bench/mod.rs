@@ -138,6 +138,7 @@ impl Bench {
                 stop: Arc::default(),
                 stopping: Arc::default(),
                 kept: Arc::default(),
+                listening: Arc::default(),
                 upgrade: tokio::sync::mpsc::channel(1).0,
             },
             &self.file_of(n),

@@ -20,6 +20,7 @@ use axum::extract::{Query, State};
 use cluster::{Change, Map, NodeId, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
+use control::addresses::kept_by_rollback;
 use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
@@ -27,7 +28,7 @@ use futures_util::future::OptionFuture;
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
-use super::configuration::parsing::{Age, read_aside};
+use super::configuration::parsing::{Age, aside, read_aside};
 use super::configuration::preview::MOST_LOSS_PERCENT;
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
 use super::{Api, Failure, Reply, audit, lock, now};
@@ -104,6 +105,21 @@ impl Api {
         Ok(outcome)
     }
 
+    /// What a rollback to `earlier` puts in force, and the nodes whose addresses that keeps.
+    async fn keep_addresses(
+        &self,
+        in_force: &Config,
+        earlier: Arc<Config>,
+    ) -> Result<(Arc<Config>, Vec<String>), Failure> {
+        let kept = kept_by_rollback(in_force, &earlier, &lock(&self.handle.listening));
+        let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
+        if kept.is_empty() {
+            return Ok((earlier, names));
+        }
+        let edit = move || earlier.with_addresses(&kept).map(Config::share);
+        Ok((aside(edit).await??, names))
+    }
+
     async fn undo(&self, unconfirmed: &Running) -> Reply<Outcome> {
         let (version, text) = unconfirmed.earlier(None)?;
         let config = read_aside(text, Config::shared).await?;
@@ -137,6 +153,7 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         effects: None,
         not_tried: None,
         overwrites: Vec::new(),
+        kept_addresses: Vec::new(),
     })
 }
 
@@ -168,7 +185,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             current: old.version,
         })?;
     }
-    let (new, comment) = match &asked.source {
+    let (mut new, comment) = match &asked.source {
         Source::Text(text) => (
             (api.read_if_it_fits(&old.config, text, Age::New)).await?,
             "applied a file".to_owned(),
@@ -184,8 +201,11 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             (config, format!("rolled back to version {version}"))
         }
     };
+    let mut kept_addresses = Vec::new();
     if from_file {
         require_fitting(&new, api.handle.status().await?.cluster)?;
+    } else {
+        (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
     if from_file && new.text() == old.config.text() {
         return match asked.dry_run {
@@ -198,7 +218,11 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             require_gateways(&old.config, &new)?;
         }
         let mut outcome = outcome(&old, api.diff(&old.config, &new).await?, false);
-        outcome.overwrites = old.overwritten_by(&asked);
+        outcome.kept_addresses = kept_addresses;
+        // A file with the same settings lacks nothing, whichever versions its author has seen.
+        if !outcome.diff.changes.is_empty() {
+            outcome.overwrites = old.overwritten_by(&asked);
+        }
         if !is_tried {
             return Ok(outcome);
         }
@@ -225,7 +249,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     }
     let mut outcome = api.replace(&old, &new, comment, terms).await?;
     drop(turn);
-    outcome.effects = effects;
+    (outcome.effects, outcome.kept_addresses) = (effects, kept_addresses);
     Ok(outcome)
 }
 

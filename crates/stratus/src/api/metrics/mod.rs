@@ -58,7 +58,8 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
     membership(&mut text, &status, me);
     if let Some(map) = status.map.as_ref().filter(|_| status.has_majority) {
         placement(&mut text, map, me, &peers);
-        redundancy(&mut text, &status.redundancy);
+        let reported = control::nodes::reported(&status.redundancy, &api.wrong_addresses(map)?);
+        redundancy(&mut text, &reported);
         api.outside_metrics(&mut text, map).await?;
     }
     if let Some(map) = &status.map {

@@ -284,7 +284,11 @@ impl<'a> Visit<'a> {
     /// Adds what the nodes know from their heartbeats and probes.
     async fn look_at_the_cluster(&mut self) -> Result<(), Failure> {
         let view = self.api.view().await?;
-        let cluster = view.describe();
+        let cluster = self.api.describe(&view)?;
+        for it in &cluster.wrong_addresses {
+            self.checks
+                .push(Check::new(&it.node, Outcome::Failed, it.to_string()));
+        }
         for node in &cluster.nodes {
             let fault = node
                 .fault

@@ -8,11 +8,27 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::{Change, Map, NodeId};
+use control::addresses::{self, WrongAddress};
 use node::observe::{Share, Stats};
 
 use super::model::{Cluster, Force, KeptFile, Summary};
 use super::questions::{Poll, Question};
-use super::{Api, Failure, Reply, View, name_of};
+use super::{Api, Failure, Reply, View, lock, name_of};
+
+impl Api {
+    pub(super) fn wrong_addresses(&self, map: &Map) -> Result<Vec<WrongAddress>, Failure> {
+        let config = &self.running(map)?.config;
+        Ok(addresses::wrong(config, map, &lock(&self.handle.listening)))
+    }
+
+    fn describe(&self, View { status, map }: &View) -> Result<Cluster, Failure> {
+        Ok(control::nodes::describe(
+            status,
+            map,
+            self.wrong_addresses(map)?,
+        ))
+    }
+}
 
 /// Both threads answer. A restart helps when this fails, which is not so for `ready`.
 pub(super) async fn live(State(api): State<Api>) -> Result<&'static str, Failure> {
@@ -36,7 +52,7 @@ pub(super) async fn ready(State(api): State<Api>) -> Result<&'static str, Failur
 }
 
 pub(super) async fn cluster(State(api): State<Api>) -> Reply<Cluster> {
-    Ok(Json(api.view().await?.describe()))
+    api.describe(&api.view().await?).map(Json)
 }
 
 pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
@@ -54,7 +70,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         })
     });
     let all = || poll.answers.iter().map(|(_, (stats, _))| stats);
-    let mut cluster = view.describe();
+    let mut cluster = api.describe(&view)?;
     for node in &mut cluster.nodes {
         let id = NodeId::of(&node.name);
         let answer = poll.answers.iter().find(|(from, _)| *from == id);
@@ -117,5 +133,5 @@ async fn change(api: &Api, change: Change, forced: bool) -> Reply<Cluster> {
     // The change is made, and this node has applied it, whatever has become of the majority since.
     let status = api.handle.status_after_election().await?;
     let map = status.map.clone().ok_or(cluster::Refusal::NoMajority)?;
-    Ok(Json(View { status, map }.describe()))
+    api.describe(&View { status, map }).map(Json)
 }

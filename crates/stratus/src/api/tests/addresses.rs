@@ -1,0 +1,56 @@
+//! Configurations whose addresses are not those of the nodes (bug 800).
+
+use super::*;
+
+/// Tells n0 what the dialer would have found.
+fn listen_on(bench: &Bench, port: u16) {
+    for n in 0..3 {
+        (bench.api(0).handle).note_address(&format!("n{n}"), ([10, 0, 0, n], port).into());
+    }
+}
+
+async fn roll_back(bench: &mut Bench, version: u64, dry_run: bool) -> Outcome {
+    let asked = json!({"source": {"version": version}, "force": true, "dry_run": dry_run});
+    let answer = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
+    bench.serve(answer).await.unwrap().0
+}
+
+async fn health(bench: &mut Bench) -> (bool, usize, usize) {
+    bench.settle().await;
+    let it = bench.serve(nodes::cluster(bench.api(0))).await.unwrap();
+    (it.degraded, it.failures_tolerated, it.wrong_addresses.len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_keeps_the_addresses_to_which_the_nodes_have_moved() {
+    let mut bench = Bench::running(3).await;
+    let moved = file(3).replace("'10.0.0.1:7179'", "\"10.0.0.1:7279\"");
+    let text = moved.clone() + "[policy.p]\n";
+    _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    listen_on(&bench, 7179);
+    (bench.api(0).handle).note_address("n1", ([10, 0, 0, 1], 7279).into());
+    for dry_run in [true, false] {
+        assert_eq!(
+            roll_back(&mut bench, 1, dry_run).await.kept_addresses,
+            ["n1"]
+        );
+    }
+    assert_eq!(health(&mut bench).await, (false, 1, 0));
+    assert_eq!(bench.status(0).settings.text, moved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn addresses_on_which_no_node_listens_degrade_the_cluster_until_they_are_rolled_back() {
+    let mut bench = Bench::running(3).await;
+    listen_on(&bench, 7179);
+    let text = file(3).replace("7179", "7279");
+    _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    assert_eq!(health(&mut bench).await, (true, 0, 3));
+    assert!(
+        roll_back(&mut bench, 1, false)
+            .await
+            .kept_addresses
+            .is_empty()
+    );
+    assert_eq!(health(&mut bench).await, (false, 1, 0));
+}
