@@ -3,6 +3,9 @@
 //! A hold hastens the proof of one route, and delays every change of the peers that it names. In a burst
 //! some route is always missing a few barriers by chance, and would soon meet a quiet one by chance too.
 //! So the more other routes are changing, the longer each must try by itself (journal/burst-latency.md).
+//! Between sites a barrier is long, and so is quiet far more seldom (journal/far-bursts.md).
+
+use std::time::Duration;
 
 /// So many recent changes of routes that do not flap, in the whole cluster, earn one barrier: 150 a second.
 const CHANGES_PER_BARRIER: u64 = 50;
@@ -10,6 +13,14 @@ const CHANGES_PER_BARRIER: u64 = 50;
 const MOST_BARRIERS: u64 = 30;
 /// Slow barriers are waited for only so many times as long as is recent, which makes about a second.
 const MOST_SPANS: u64 = 3;
+/// Each so much of the round trip between the nodes gives a route its tries once, up to so many times.
+const NEAR: Duration = Duration::from_millis(4);
+const MOST_STRETCH: u8 = 5;
+
+/// How many times as many barriers and fallbacks a route gets at this distance as in one room.
+pub(super) fn stretch(distance: Duration) -> u8 {
+    (distance.div_duration_f64(NEAR) as u8).clamp(1, MOST_STRETCH)
+}
 
 /// Both counts fade, so that they are of the last third of a second.
 #[derive(Default)]
@@ -53,6 +64,12 @@ mod tests {
             (0..barriers).for_each(|_| patience.count_barrier());
         }
         patience.barriers()
+    }
+
+    #[test]
+    fn distance_stretches_it_up_to_five_times() {
+        let stretches = [0, 7, 10, 20, 5000].map(|ms| stretch(Duration::from_millis(ms)));
+        assert_eq!(stretches, [1, 1, 2, 5, 5]);
     }
 
     #[test]

@@ -142,7 +142,8 @@ impl<F: TableFormat> Shard<F> {
         // A route that lacks a path counts as proven only so that no report waits for it.
         let follows_proof = !(entry.is_lacking || self.is_mute || self.proofs.must_repeat(key))
             && self.proofs.is_proven(entry.stamp, dirty_queue);
-        let is_full = entry.levels > dirty_queue.most_fallbacks() && !follows_proof;
+        let most_fallbacks = dirty_queue.most_fallbacks(choice.decision.bytes().len());
+        let is_full = entry.levels > most_fallbacks && !follows_proof;
         if differs && !is_quiet && is_full && !self.proofs.must_repeat(key) {
             return self.proofs.park_until_proven(key, dirty_queue);
         }

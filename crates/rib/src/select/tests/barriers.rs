@@ -107,7 +107,7 @@ fn peers_that_never_have_a_path_hold_no_withdrawal_up() {
 #[test]
 fn patience_puts_a_hold_and_the_naming_of_its_peer_off_by_so_many_barriers() {
     let (mut owner, from, to) = with_one_path();
-    owner.shards.set_patience(30);
+    owner.shards.set_patience(30, 1);
     owner.send(&from, to, None);
     for misses in 1..40 {
         let decided = barrier_with(&mut owner, to, |owner| {
@@ -526,4 +526,19 @@ fn sessions_whose_outranked_paths_die_in_every_barrier_hold_no_backup_up() {
         owner.shards.remove_source(pool[1].session);
     });
     assert!(has_passed(&owner, to));
+}
+
+#[test]
+fn distance_allows_more_fallbacks_but_only_small_ones() {
+    for (stretch, hops, expected) in [(1, 1, 16), (5, 1, 80), (5, 200, 16)] {
+        let (mut owner, from, to) = with_one_path();
+        owner.shards.set_patience(0, stretch);
+        for asn in 100..200 {
+            owner.send(&from, to, Some(&through(&vec![asn; hops])));
+            owner.settle();
+        }
+        assert_eq!(fallbacks(&owner, to), expected);
+        (0..2).for_each(|_| _ = barrier_with(&mut owner, to, |_| {}));
+        assert!(has_passed(&owner, to));
+    }
 }
