@@ -106,19 +106,24 @@ fn peers_that_never_have_a_path_hold_no_withdrawal_up() {
 
 #[test]
 fn patience_puts_a_hold_and_the_naming_of_its_peer_off_by_so_many_barriers() {
-    let (mut owner, from, to) = with_one_path();
-    owner.shards.set_patience(30, 1);
-    owner.send(&from, to, None);
-    for misses in 1..40 {
-        let decided = barrier_with(&mut owner, to, |owner| {
-            owner.send(&from, to, Some(&through(&[2])));
-            owner.send(&from, to, None);
-        });
-        assert_eq!(decided, []);
-        assert_eq!(owner.shards.wants_hold(), misses >= 32);
-        assert_eq!(owner.shards.flappers().count(), usize::from(misses >= 32));
+    for (stretch, held_at) in [(1, 32), (5, 152)] {
+        let (mut owner, from, to) = with_one_path();
+        owner.shards.set_patience(30, stretch);
+        owner.send(&from, to, None);
+        for misses in 1..held_at + 8 {
+            let decided = barrier_with(&mut owner, to, |owner| {
+                owner.send(&from, to, Some(&through(&[2])));
+                owner.send(&from, to, None);
+            });
+            assert_eq!(decided, []);
+            assert_eq!(owner.shards.wants_hold(), misses >= held_at);
+            assert_eq!(
+                owner.shards.flappers().count(),
+                usize::from(misses >= held_at)
+            );
+        }
+        assert_eq!(barrier_with(&mut owner, to, |_| {}), [None]);
     }
-    assert_eq!(barrier_with(&mut owner, to, |_| {}), [None]);
 }
 
 /// Each is acknowledged before the last goes, and the shard learns of it only a barrier later.

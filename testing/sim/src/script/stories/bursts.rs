@@ -41,3 +41,22 @@ fn input_is_held_for_a_route_that_never_rests_and_not_for_those_that_miss_barrie
     };
     assert_eq!(failures(0, 3, plan, story).next(), None);
 }
+
+/// These links deliver in bunches, so even the hottest route meets a quiet barrier within about twenty.
+#[test]
+fn between_sites_input_is_not_held_for_a_route_that_misses_most_barriers() {
+    let story = |Script { world, .. }: &mut Script| {
+        (0..world.peers.len()).try_for_each(|it| world.withdraw_all(it))?;
+        world.run_for(millis(500))?;
+        for second in 0..6 {
+            let holds = holds_in_burst(world, 1)?;
+            require!(holds == 0, "work", "{holds} holds in second {second}");
+        }
+        Ok(())
+    };
+    let plan = |plan: &mut Plan| {
+        plan.latency = millis(10);
+        plan.prefixes = (0..).map(prefix).take(PREFIXES).collect();
+    };
+    assert_eq!(failures(0, 3, plan, story).next(), None);
+}
