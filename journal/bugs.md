@@ -371,7 +371,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 363 | [a change of import that came while shards were moving stopped their prefixes for seconds](bugs/bug-363-change-halts-moved-shards.md) | mended |
 | 364 | [paths that have already ended count towards the limit of 1,024 to one prefix, and their peer is closed and held down](bugs/bug-364-dead-paths-crowd-a-prefix.md) | mended |
 | 365 | [an AS-path expression matched other routes than in FRR](bugs/bug-365-expression-differs-from-frr.md) | mended |
-| 366 | [if a few routes flap, crawling clients are closed for prefixes that came and went](bugs/bug-366-flaps-close-crawlers.md) | **open** |
+| 366 | [if a few routes flap, crawling clients are closed for prefixes that came and went](bugs/bug-366-flaps-close-crawlers.md) | mended |
 | 367 | [if the lone survivor's disk was full, the new machines never joined](bugs/bug-367-full-survivor-admits-nobody.md) | mended |
 | 368 | [other wrong headings let a refused file pass for one with one node](bugs/bug-368-misplaced-nodes-found-a-rival.md) | mended |
 | 369 | [an AS-path expression of 400 characters took every node past its budget](bugs/bug-369-nested-expression.md) | mended |
@@ -450,7 +450,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 442 | [a spare founded a rival with a new node that was started early](bugs/bug-442-early-node-and-spare-found-a-rival.md) | mended |
 | 443 | [two new nodes that had been tried as a pair founded a rival](bugs/bug-443-tried-new-nodes-found-a-rival.md) | mended |
 | 444 | [with many locations that send all paths, one prefix with many equal paths had every node taken out](bugs/bug-444-many-locations-take-nodes-out.md) | mended |
-| 445 | [a flood of hidden routes takes nodes past their memory budget, beside many slow clients](bugs/bug-445-hidden-flood-passes-the-budget.md) | **open** |
+| 445 | [a flood of hidden routes takes nodes past their memory budget, beside many slow clients](bugs/bug-445-hidden-flood-passes-the-budget.md) | mended |
 | 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bugs/bug-446-trial-ends-at-once-beside-a-drain.md) | **open** |
 | 447 | [two idle spares kept a cluster of two down](bugs/bug-447-idle-spares-keep-a-pair-down.md) | mended |
 | 448 | [an old certificate that was put back for a moment lost the retired key](bugs/bug-448-reverted-certificate-loses-the-retired-key.md) | mended |
@@ -531,6 +531,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 702 | [a released cluster confirmed changes that reached no peer](upgrade.md#found-by-an-independent-tester) | mended |
 | 715 | [clients behind a narrow link kept all floods stopped](bugs/bug-715-narrow-links-stop-floods.md) | mended |
 | 730 | [a flood on starved nodes can end bystanders' sessions](bugs/bug-730-flood-on-starved-nodes.md) | open |
+| 740 | [a stop on a cut-off node reset clients that had just read on](bugs/bug-740-stop-resets-a-client-that-reads-on.md) | mended |
+| 741 | [a node that is suspended for one cut loses its sessions to further cuts](bugs/bug-741-suspension-in-a-chain-of-cuts.md) | **open** |
+| 742 | [stalled clients are closed on a budget that carried them in 0.1](bugs/bug-742-stalled-clients-take-more-memory.md) | **open** |
 | 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |
 | 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |

@@ -29,3 +29,5 @@ The cause is that nodes disagree on when a route was born. If the log said which
 **The test** is the case `flaps_close_crawlers`, which is expected to fail.
 
 **A last look.** Nothing was tried, as the way that is left takes a new kind of entry in the log.
+
+**Mended since.** The exact export has no tombstones, moments or closing passes, so the cause is gone. The case, unchanged, [passes](../cases-of-0.2.md), and must from now on.

@@ -14,3 +14,5 @@ Only the encoded lists are counted, and nothing bounds them across sessions.
 That keeps markers away for as long as the flood lasts, which was [bug 405](bug-405-hidden-flood-keeps-end-of-rib-away.md). A closing pass would have to settle sooner when that budget is short, and shared lists must be counted once.
 
 **The test** is that case, which is expected to fail.
+
+**Mended since.** The exact export has no lists of deferred withdrawals, so the cause is gone. The case, unchanged, [passes](../cases-of-0.2.md), and must from now on.

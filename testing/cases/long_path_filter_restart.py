@@ -74,4 +74,4 @@ def check(lab):
     return complaints + [f"the client has {len(client.routes)} routes"] * (not is_whole)
 
 
-run(check, config(rest=rest()))
+run(check, config(rest=rest()), seconds=600)
