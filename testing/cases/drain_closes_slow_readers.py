@@ -25,8 +25,7 @@ def check(lab):
         time.sleep(0.02)
     time.sleep(8)
     say("with the clients:", rest(lab))
-    if ended := lab.log("session ended"):
-        return [f"{len(ended)} sessions ended before the command (bug 742)"]
+    assert not lab.log("session ended"), f"{len(lab.log('session ended'))} sessions ended before the command"
     if os.environ.get("TERM_IT"):
         os.kill(int(lab.pids()[1]), 15)
     elif not CONTROL:

@@ -11,17 +11,22 @@ use crate::budget::Budget;
 /// Smaller offers would spend most of their time in the journal.
 const LEAST_BYTES: usize = 32 << 10;
 const READ_WITHIN: Duration = Duration::from_millis(500);
+/// A peer that reads nothing may take this much as quickly as any, into a receive buffer of the usual size.
+const BUFFERED_BYTES: usize = 256 << 10;
 /// Shares are reckoned for at least so many sessions, or the first to connect would take all.
 const LEAST_SESSIONS: usize = 64;
 
-/// What each of a node's sessions may be offered, however slowly its peer reads.
+/// What each of a node's sessions may be offered, however slowly its peer reads. It asks before the
+/// end of one offer has been sent, which keeps that chunk too, so it must have room for two.
 pub(super) fn share_bytes(budget: &Budget, sessions: usize) -> usize {
-    budget.slow_output_bytes() / sessions.max(LEAST_SESSIONS)
+    budget.slow_output_bytes() / sessions.max(LEAST_SESSIONS) / 2
 }
 
 pub(super) struct OfferSize {
     /// What the peer is thought to read in time.
     bytes: usize,
+    /// All its offers together.
+    total_bytes: usize,
     /// The last offer, until the session asks again, which it does when TCP has sent nearly all of that.
     last: Option<(usize, Instant)>,
 }
@@ -30,10 +35,15 @@ impl OfferSize {
     /// That of a session which is new on this node.
     pub(super) fn new(is_level: bool) -> OfferSize {
         let bytes = if is_level { usize::MAX } else { 0 };
-        OfferSize { bytes, last: None }
+        OfferSize {
+            bytes,
+            total_bytes: 0,
+            last: None,
+        }
     }
 
     pub(super) fn note_offer(&mut self, bytes: usize, now: Instant) {
+        self.total_bytes += bytes;
         self.last = Some((bytes, now));
     }
 
@@ -45,8 +55,11 @@ impl OfferSize {
             }
             // Peers that keep up share their chunks, which a cut for one of them would end.
             Some((bytes, _)) if is_level && bytes < LEAST_BYTES / 2 => self.bytes = usize::MAX,
-            // The first bytes only fill the peer's buffer, so it grows by steps.
-            Some((bytes, _)) => self.bytes = self.bytes.max(2 * bytes),
+            // An offer of whole steps may fill only half of its size, so doubling that might not raise the size.
+            Some((bytes, _)) => {
+                let read_bytes = self.total_bytes.saturating_sub(BUFFERED_BYTES);
+                self.bytes = self.bytes.max(read_bytes.min(3 * bytes));
+            }
             None => {}
         }
         self.bytes.max(share_bytes).max(LEAST_BYTES)
@@ -58,21 +71,43 @@ mod tests {
     use super::*;
 
     /// The KiB that a peer with a backlog is offered, if it reads so many a second.
-    fn sizes(kib_per_s: f64, share_kib: usize) -> Vec<usize> {
+    fn sizes(kib_per_s: f64, share_kib: usize) -> impl Iterator<Item = usize> {
         let (mut size, mut now) = (OfferSize::new(false), Instant::now());
-        let offer = |_| {
+        let offer = move || {
             let kib = size.next(false, share_kib << 10, now) >> 10;
             size.note_offer(kib << 10, now);
             now += Duration::from_secs_f64(kib as f64 / kib_per_s);
             kib
         };
-        (0..5).map(offer).collect()
+        std::iter::repeat_with(offer)
     }
 
     #[test]
     fn a_fast_reader_soon_gets_long_offers_and_a_slow_one_only_if_there_is_room() {
-        assert_eq!(sizes(50_000.0, 1), [32, 64, 128, 256, 512]);
-        assert_eq!(sizes(100.0, 1), [32, 50, 50, 50, 50]);
-        assert_eq!(sizes(100.0, 1024), [1024; 5]);
+        let fast = Vec::from_iter(
+            sizes(50_000.0, 1)
+                .skip(BUFFERED_BYTES / LEAST_BYTES)
+                .take(6),
+        );
+        assert_eq!(fast, [32, 32, 64, 128, 256, 512]);
+        assert!(sizes(100.0, 1).take(5).eq([32, 50, 50, 50, 50]));
+        assert!(sizes(100.0, 1024).take(5).eq([1024; 5]));
+    }
+
+    /// Bug 742.
+    #[test]
+    fn peers_that_only_fill_their_receive_buffers_keep_no_more_than_the_budget_has_for_them() {
+        const SESSIONS: usize = 64;
+        let config = config::Config::parse(crate::sessions::session::tests::CONFIG).unwrap();
+        let budget = Budget::new(&config, 0);
+        for buffer_kib in 0..=256 {
+            let mut offers = sizes(50_000.0, share_bytes(&budget, SESSIONS) >> 10);
+            let (mut offered_kib, mut kept) = (0, [0; 2]);
+            while offered_kib <= buffer_kib {
+                kept = [kept[1], offers.next().unwrap()];
+                offered_kib += kept[1];
+            }
+            assert!((SESSIONS * (kept[0] + kept[1])) << 10 <= budget.slow_output_bytes());
+        }
     }
 }

@@ -126,7 +126,12 @@ impl Pull<'_> {
         while self.has_room() && backlogs.iter().any(|it| !it.views.is_empty()) {
             for backlog in &mut backlogs {
                 if self.has_room() {
+                    let had_bytes = self.tally.sent_bytes;
                     self.send_bulk(backlog);
+                    // The next step may be as long, and a peer that stalls keeps all that it was given.
+                    let last_bytes = self.tally.sent_bytes - had_bytes;
+                    let room_bytes = self.pace.step_bytes.saturating_sub(last_bytes);
+                    self.pace.room_bytes = self.pace.room_bytes.min(room_bytes);
                 }
             }
         }

@@ -266,6 +266,30 @@ fn a_slow_peers_steps_are_short_even_inside_one_origin() {
     assert_eq!(peer.routes.len(), 30);
 }
 
+/// Bug 742.
+#[test]
+fn a_slow_peer_is_not_given_a_second_step_for_which_only_a_little_room_is_left() {
+    let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1));
+    bench.decide((0..100).map(|n| {
+        let mut path = path(SOURCE, 0, n);
+        path.attrs.communities.extend(1..=10);
+        (prefix(n), path)
+    }));
+    let pace = Pace {
+        room_bytes: 1000,
+        step_bytes: 1000,
+        ..Pace::AT_ONCE
+    };
+    let mut pulls = Vec::new();
+    while !peer.holds.has_first_table() {
+        bench.pull(&mut peer, pace);
+        pulls.push(peer.bytes());
+        peer.take();
+    }
+    assert!(pulls.iter().all(|&it| it <= 1100), "{pulls:?}");
+    assert_eq!(peer.routes.len(), 100);
+}
+
 /// Bug 680.
 #[test]
 fn groups_that_share_their_first_table_are_sent_our_default_route() {
