@@ -1,15 +1,15 @@
 # Where a burst waits between sites
 
 **The problem.** `kestrel-sites` had a `burst` p99 of [888 ms at a407dad2, and 465 at bc515307](speed-as-deployed.md), in one run each. The target is 250 ms, and the roofline 90.
-A trace found three waits. **None is mended:** two remedies were written, but neither was timed at full size or on a quiet machine.
+A trace found three waits. [Two are mended](#at-full-size), by more barriers and fallbacks between sites. The third, for credit, comes when nodes are short of processors, and is not.
 
 ## Method
 
 [A patch](../experiments/far-burst-trace.patch) counts barriers, holds and parked routes, and samples the busy sessions at every tick. Its script switches remedies between the phases of one run:
 
-    ARGS="--nodes 6 --clients 60" python3 scripts/bench/switches.py sites 621 more refund old
+    python3 scripts/bench/switches.py kestrel-sites 702 b b:1=75,4=150,5=15,6=10
 
-Unless noted, there are 6 nodes in three sites 20 ms apart, 60 clients, 110,000 or 200,000 prefixes, and skewed bursts of 80,000 updates a second for 5 or 6 s.
+Until [At full size](#at-full-size), and unless noted, there are 6 nodes in three sites 20 ms apart, 60 clients, 110,000 or 200,000 prefixes, and skewed bursts of 80,000 updates a second for 5 or 6 s.
 **The machine was overloaded by other work,** with a load of 40 to 75 on 32 vCPUs. So the runs show what follows when nodes are slow, and not how slow they are at full size.
 
 ## The three waits
@@ -45,9 +45,7 @@ Each figure is one burst. The first of each cell is of seed 601, and the others 
 
 The p99 follows the trip, and so the machine's other load, more than any switch. On 9 nodes with 400 clients the last row had 3 to 7 holds against 15 to 22. That run was cut off before it gave latencies.
 
-**[More patience and more fallbacks together](../experiments/far-patience.patch) should be timed first.** On six nodes they ended holds and parking, and had the lower p99 in all four turns.
-The patch scales both by the distance, so one room is unchanged. In that form it has not been timed. Together with the refund it passes 200 seeds of the simulator, whose links are too short to bring it into play.
-Its price is that, in a burst between sites, a route that never rests keeps a hidden withdrawal back for 5 s and not 1.
+More patience and more fallbacks together ended holds and parking, and had the lower p99 in all four turns.
 
 **[The expected refund](../experiments/expected-refund.patch) wins back only a third of what the journal costs.** These are UPDATEs of two prefixes a second, for one session on virtual time with its credit at the least rate.
 
@@ -59,6 +57,65 @@ Its price is that, in a burst between sites, a route that never rests keeps a hi
 
 It samples the uncommitted input when a marker returns, which is probably when a waiting peer has least of it. The commit's measured time was not tried instead.
 
+## At full size
+
+These are `kestrel-sites` itself, on 32 vCPUs of which other work took up to eight, and the host at times several more. Each figure is the p99 of one burst of 8 s, in ms. Rows took turns within a run.
+
+| | seed 702 | holds | parked input, % | seeds 704, 706 |
+| --- | --- | --- | --- | --- |
+| unchanged | 372, 202 | 24, 6 | 1.6, 0.9 | |
+| twice the first credit as a floor | 189 | 4 | 0.7 | |
+| 150 barriers and 75 fallbacks | 174, 146 | 0 | 0 | 145; 199, 133 |
+| and the expected refund | 143 | 0 | 0 | |
+| or the first credit as a floor | 140 | 0 | 0 | 148 |
+| 240 barriers and 200 fallbacks | | 0 | 0 | 164 |
+
+**What we do** (f527f505). Each 4 ms of the round trip between the nodes gives a route its barriers and its 16 fallbacks once, up to five times. So one room is unchanged.
+Only decisions of up to 512 bytes get the further fallbacks, which bounds a route's memory. The refund and the floor gained no more than two equal bursts differ, and were not taken.
+
+**The price.** In a burst between sites, a route that never rests keeps a hidden withdrawal back for about 5 s, and not 1.
+
+**The first form** gave a route half as many fallbacks as barriers. But slow barriers are fewer, just when a route needs more fallbacks.
+With trips of over 200 ms it parked 1.3 and 0.5% of input, and the longest delays were 3.2 and 1.9 s. With 80 fallbacks they were 1.6 and 1.3 s.
+
+**It is no cure for a lack of processors.** Whole runs took turns here too, and the host's steal time decided more than the program did. [Performance](../docs/performance.md) has the runs on an otherwise idle machine.
+
+| seed | before: burst p99, ms; steal, s | f527f505 |
+| --- | --- | --- |
+| 721 | 548; 65 | 655; 96 |
+| 722 | 181; 18 | 359; 143 |
+| 723 | 427; 299 | 220; 78 |
+
+## The same switches in one room
+
+None of these was taken. All are `kestrel` on 16 nodes, on the same machine.
+
+**A higher least rate for churn.** The signed `burst-wide` has a cliff, which is the first wait. It had a p99 of 50 to 69 ms while trips took under 35 ms. At 69 ms the busiest peers' credit fell below their rate, and the p99 was 436.
+So input that is no flood was given four times the least rate. These are five turns on 28 vCPUs, with 7 to 32 s of steal time in each burst of 5 s.
+
+| | p50, ms | p99, ms | longest, s | trip, ms |
+| --- | --- | --- | --- | --- |
+| unchanged | 372-757 | 946-1,624 | 1.1-1.7 | 102-162 |
+| four times | 85-160 | 727-2,507 | 1.4-5.0 | 170-222 |
+
+The queue moves from the sources to the slowest node, whose clients then wait longer. Beside a peer that floods, bystanders had a p99 of 154 and 102 ms, against 97 and 103.
+
+**More credit for a flap** makes it no faster. A node here has one routing thread, and the 16 nodes keep 15 cores busy, so that thread binds while a third of the machine is idle.
+A profile has no function of ours above 3% of it. Only the first row is two turns.
+
+| | withdraw, s | announce, s | bystanders' p99, ms |
+| --- | --- | --- | --- |
+| unchanged: a queue of 25 ms, and 3,000 routes more a trip | 4.7, 4.7 | 4.2, 4.1 | 59-72 |
+| 50 ms | 5.2 | 4.5 | 95-99 |
+| 50 ms, 6,000 | 5.1 | 4.7 | 94-110 |
+| 100 ms, 12,000 | 5.2 | 4.8 | 150-196 |
+| passes twice as far apart | 5.0 | 4.6 | 58-66 |
+
+**Three threads a node** (`--threads 3`) took 4.2 and 3.8 s to withdraw, 3.9 and 3.5 s to announce, and 3.5 s to load, on 17 to 20 cores. But in a whole run beside other work the skewed burst's p99 was 371 ms,
+against 75 with one thread and 34 with two. A node with two cores therefore keeps one thread by default.
+
+**A burst's intervals** (passes, barriers, rounds, proposals, a worker's turns) gained nothing. In the calmest bursts every setting had a p99 of 21 to 26 ms, and the unchanged program 20 and 27.
+
 ## Wrong guesses
 
 - That more patience alone would do. The routes are then parked for longer: the longest delay was 3.9 s.
@@ -69,5 +126,5 @@ It samples the uncommitted input when a marker returns, which is probably when a
 
 - No commit was shown to have made the burst slower. One program ranged from 392 to 1,858 ms here, so two single runs may differ by chance. Nothing was bisected.
 - With 1,200 signed clients on separate machines, the p99 was 1.4 to 2.4 s with processors to spare. That points at sending, which these runs hardly load.
-- The signed `burst-wide` may be the first wait too, as a trip in one room may take only 50 ms, and [credit for longer trips helped it before](signing.md#what-each-gains). It was not traced.
+- Credit cannot tell a slow node from a queue, so a cluster that is short of processors throttles churn that it might have carried.
 - `site-lost`, `load`, the lone update's 4½ round trips, and the late delays after a death on 5 nodes were not traced.
