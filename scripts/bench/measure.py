@@ -14,11 +14,10 @@ from pathlib import Path
 
 import render
 import results
-from results import ROOT, Record
+from results import ROOT, TURNS, Record
 from rows import COMPARED, EARLIER, OTHERS, ROWS, TABLES, TIME
 
 WORK = ROOT / "target/bench"
-TURNS = 3
 CUT_OFF_S, OTHERS_CUT_OFF_S = 900, 150
 
 

@@ -111,7 +111,7 @@ def commits(records: list[Record]) -> str:
     scenarios: dict[str, set[str]] = {}
     for run in records:
         if run.program == "stratus":
-            scenarios.setdefault(run.commit, set()).add(f"`{run.scenario.split()[0]}`")
+            scenarios.setdefault(run.commit, set()).add(f"`{run.scenario}`")
     return "\n".join(f"- Commit {commit}: {', '.join(sorted(names))}." for commit, names in scenarios.items())
 
 

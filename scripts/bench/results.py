@@ -6,6 +6,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 FILE = ROOT / "docs/performance/results.jsonl"
+# How often each scenario is run.
+TURNS = 3
 
 
 @dataclass
@@ -33,7 +35,11 @@ def append(record: Record) -> None:
 
 
 def current() -> list[Record]:
-    """For each scenario and program, all runs of the commit that was measured last."""
+    """For each scenario and program, all runs of its latest commits: of as few commits as give `TURNS` runs."""
     records = [Record(**json.loads(line)) for line in FILE.read_text().splitlines()]
-    last = {(it.scenario, it.program): it.commit for it in records}
-    return [it for it in records if it.commit == last[it.scenario, it.program]]
+    runs: dict[tuple[str, str], list[Record]] = {}
+    for run in reversed(records):
+        later = runs.setdefault((run.scenario, run.program), [])
+        if len(later) < TURNS or any(it.commit == run.commit for it in later):
+            later.append(run)
+    return [it for it in records if it in runs[it.scenario, it.program]]
