@@ -11,3 +11,14 @@ All 615 rows of [`testing/cases`](../testing/cases) ran on ff4447b3. The logs of
 - The cases of the open bugs 366 and 445 passed.
 - Two cases were changed, and [a second reader](last-check-of-0.2.md#the-second-reading) judged both. `long_path_filter_restart` keeps its 600 s.
   The longer rest in `hand_over_behind_hidden_backup` was a lighter load, so it was not kept.
+
+## Run again
+
+These ran once with the fix of bug 742, on four cores of a 32-core machine whose load average was up to 100.
+
+| case | result |
+| --- | --- |
+| 366, `flaps_close_crawlers` | Passed. 1,611,000 prefixes came and went, and the clients read on. |
+| 445, `hidden_flood_passes_the_budget` | Passed. No session ended, and the largest peak was 136 MiB. |
+| 456, `repeats_under_attack` | **Failed, but not for repeats.** No route was sent twice, and all tables were right. A restarted node took 76 s to become a standby, where the audit allows 60, as in the open [bug 497](bugs/bug-497-growers-get-bystanders-closed.md). The case so stopped after the first of its three tries, and 456 stays open. It was not compared with the program before that fix. |
+| 210, `hand_over_behind_hidden_backup`, with its 1.5 s | **Failed**, as the cluster falls behind the noise and closes windows: [bug 743](bugs/bug-743-refused-noise-closes-windows.md). No prefix was lost. |
