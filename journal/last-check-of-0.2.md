@@ -73,3 +73,44 @@ The last two were read before they were committed.
 16 nodes, 1,200 clients or separate machines; families other than unicast, VPN, EVPN, RT-constrain and BGP-LS; BMP; packet floods and planted bugs (P6);
 bad disks after a loss of power, except in the rehearsal; a hand-over between two different programs; the rolling upgrade; the conversion from 0.1.0.
 The judges' own controls (`SPOIL`) were not run again, and no [known issue](../docs/known-issues.md) was aimed at.
+
+## After the last fixes
+
+Another reviewer checked 8f780944, whose last three changes are f527f505 (hot routes between sites), 937de8cb (bug 742) and 98e6e36a (bugs 800 and 801).
+**No run showed a lost session, a lost route or a wrong route.** Each lab had two to four cores at a load average of 67 to 133, so no time is a measurement. Scripts marked * were not kept.
+
+**The cases with zones reach f527f505 only by chance.** A node goes by the shortest round trip that a link has ever had, and they add their delay to a running cluster.
+The distance counts only once a node has rejoined behind the delay. So the new case `far_flaps_keep_promises` restarts a node first, as did our copies of two older cases, marked †.
+
+| what | checked by, with seeds | result |
+| --- | --- | --- |
+| P1 to P4 while routes flap without rest: ADD-PATH, hidden backups, slow and joining clients, a death, a pause, a drain and a hand-over | `far_flaps_keep_promises` 95001, 95015, 95004 (five nodes), 95009 (80 ms). With `SPOIL`, 95003 sees the gaps. | held |
+| A withdrawal behind a hidden backup that flaps, at 20 ms | The same. 95002 is the control without the restart. | 0.3 s at most when calm. In bursts up to 4.8 s, against 1.8. |
+| The same at 80 ms | 95009 | 1.2 s, and **up to 7.3 s** in bursts. The manual said about 5 s, and now gives both. |
+| Crowds and floods at 20 ms | `crowd_is_exact`† 95005; `floods_keep_promises`† 95008 | held |
+| Memory: 960 routes with 400 bytes of attributes flap 100,000 times a second in all, through a death* | A budget of 256 MiB | 102 MiB at most, against 101 without the restart |
+| 144 stalled and 6 slow clients get three families and End-of-RIB through three deaths, and small changes overtake* | 95006, on 256 MiB | held |
+| Lagging clients | `output_is_exact` 95012; `herd_is_exact` 95013; `history` 95014; `drain_closes_slow_readers`; `changes_starve_a_slow_client`; `reviews_freeze_slow_clients`; the cases of bugs 366 and 445 | held |
+| No false `Wrong address`* | Adding, replacing, removing, moving and adding again; one node; 2,900 answers of both clusters around hand-overs, 95010 and 95011 | none |
+| A true one* | `show cluster`, `doctor`, the metrics and `wait --redundant` | All report it, until the node restarts. |
+| Rollback and restore | `upgrade_mistakes old_ports same` 95007; `procedures restore`; a comparison of configuration and history* | held, but for the first failure below |
+
+**Failures.**
+
+- **A restore believes an outdated file.** Two nodes were moved as the manual says, which gives the new file only to them. A restore on the third then replaced the backup's right addresses by the old ones.
+  The command said so, the cluster formed and reported both addresses, and `config apply` cured it. The manual now says to check the file first.
+- **`doctor` fails on a silent cluster that has machines of its own.** It finds that the speaking cluster answers for the service address, and advises taking the address off it. That check is older than these changes, and is not mended.
+- The first runs of 95010 and 95011 could not connect a signed client, as our script had left its password out of the configuration. They passed with it.
+
+**The reading.** Nothing assumes 16 fallbacks: they are a linked list, also in a hand-over, and the counts of one byte stay below 255 or saturate. A pull still takes at least one step of its backlog, after the small changes.
+A rollback keeps `address` and `second_address`, but brings back an old `api`, which a node reads from its own file.
+
+| changed test | verdict |
+| --- | --- |
+| `offer_size.rs` | The slow readers' sizes are unchanged, and all are still exact. The fast reader doubles eight offers later, which is the fix. Its first eight sizes are no longer asserted, but the new test bounds them. |
+| The restore's test in `create.rs` | Stricter: it also reads the saved addresses. The warning for a node's own state is gone on purpose. |
+| `drain_closes_slow_readers`, `run`, `long_path_filter_restart` | As strict. The first is again as it was, the second only names logs, and the third changes no assertion. |
+| `list.txt`: bugs 366 and 445 | Stricter, as both must now pass. |
+| `list.txt`: `chain_of_cuts_stalls_all` is open, under bug 741 | **Weaker.** It can no longer fail a run, so it does not guard bug 280's fix either. The known issues list this regression. |
+
+**Not tried.** More than five nodes; a count of a route's fallbacks, which no metric gives; cuts between distant zones, as `heal` also ends the delay; a wrong `second_address`; a restore with an unconfirmed change and other addresses.
