@@ -219,8 +219,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         }
         let mut outcome = outcome(&old, api.diff(&old.config, &new).await?, false);
         outcome.kept_addresses = kept_addresses;
-        // A file with the same settings lacks nothing, whichever versions its author has seen.
-        if !outcome.diff.changes.is_empty() {
+        // Nothing suggests that a file is outdated which has the settings in force and names no version.
+        let names_a_version = asked.if_version.is_some() || asked.if_revision.is_some();
+        if names_a_version || !outcome.diff.changes.is_empty() {
             outcome.overwrites = old.overwritten_by(&asked);
         }
         if !is_tried {
