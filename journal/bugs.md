@@ -538,5 +538,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |
 | 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
+| 802 | [`doctor` on a silent cluster claimed the speaking one's address](bugs/bug-802-doctor-on-a-silent-cluster.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

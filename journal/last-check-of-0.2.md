@@ -99,7 +99,7 @@ The distance counts only once a node has rejoined behind the delay. So the new c
 
 - **A restore believes an outdated file.** Two nodes were moved as the manual says, which gives the new file only to them. A restore on the third then replaced the backup's right addresses by the old ones.
   The command said so, the cluster formed and reported both addresses, and `config apply` cured it. The manual now says to check the file first.
-- **`doctor` fails on a silent cluster that has machines of its own.** It finds that the speaking cluster answers for the service address, and advises taking the address off it. That check is older than these changes, and is not mended.
+- **`doctor` fails on a silent cluster that has machines of its own.** It finds that the speaking cluster answers for the service address, and advises taking the address off it. That check is older than these changes. It was [bug 802](bugs/bug-802-doctor-on-a-silent-cluster.md), and has been mended since.
 - The first runs of 95010 and 95011 could not connect a signed client, as our script had left its password out of the configuration. They passed with it.
 
 **The reading.** Nothing assumes 16 fallbacks: they are a linked list, also in a hand-over, and the counts of one byte stay below 255 or saturate. A pull still takes at least one step of its backlog, after the small changes.

@@ -305,4 +305,24 @@ def old_ports(net: Net) -> list[str]:
     return found
 
 
-run_row(mistakes, overtaken, sigterm, misdirected, empty, abandoned, interrupted, full, old_ports)
+def silent_doctor(net: Net) -> list[str]:
+    """Bug 802: `doctor` on a shadow, or on a released cluster, leaves the other's ingress address alone."""
+    pair = Pair(net, LAYOUT)
+    pair.start()
+
+    def examine() -> list[str]:
+        status, text = pair.new.do("doctor")
+        say(text)
+        return failed(
+            a_silent_cluster_fails=not status,
+            a_silent_cluster_claims_the_address="has moved" not in text and "it holds" not in text,
+            it_does_not_say_what_it_left_out="does not speak" in text,
+            the_speaking_cluster_is_not_tried="has moved" in pair.old.do("doctor")[1],
+        )
+
+    found = examine()
+    assert not pair.hand_over()
+    return found + examine()
+
+
+run_row(mistakes, overtaken, sigterm, misdirected, empty, abandoned, interrupted, full, old_ports, silent_doctor)

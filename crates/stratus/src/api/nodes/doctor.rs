@@ -54,11 +54,14 @@ pub(crate) async fn try_out(api: &Api, task: Task) -> Option<Bytes> {
     tokio::task::spawn_blocking(move || {
         let (config, node) = (&running.config, running.config.node(&name)?);
         let macs = Vec::from_iter(map.nodes.values().map(|it| wire::Mac(it.mac)));
+        // The addresses of a silent cluster are in use by another, which would lose its peers' packets.
+        let speaks = map.duty.speaks();
         // The kernel takes its time to close a packet socket, and a door must not wait for that.
         let mut segment = Segment::open(&node.interface).ok();
         let found = match task {
-            Task::Examine => encode(&Host::examine(config, node, Some(&macs))),
+            Task::Examine => encode(&Host::examine(config, node, speaks.then_some(&macs))),
             Task::Exchange(exchange) => encode(&segment.as_mut()?.exchange(&exchange)),
+            Task::Claim(_) if !speaks => return None,
             Task::Claim(claim) => encode(&segment.as_mut()?.claim(claim)?),
         };
         reply.send(found).ok()
@@ -220,6 +223,10 @@ impl<'a> Visit<'a> {
         let Ok(view) = self.api.view().await else {
             return;
         };
+        if !view.map.duty.speaks() {
+            let text = "no ingress address was moved to it, as this cluster does not speak";
+            return self.note(node, Outcome::Unproven, text.to_owned());
+        }
         let mut doors = self
             .config
             .doors()
