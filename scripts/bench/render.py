@@ -97,7 +97,8 @@ def comparison(records: list[Record]) -> str:
 
     def cell(row: Row, program: str) -> str:
         values = outcomes(records, row, program)
-        return summary(row, values) if values else ""
+        # `limit` runs no node, so the lab reports no memory for it.
+        return summary(row, values) if any(values) else ""
 
     lines = (
         [f"`{row.scenario}` {row.phase or 'memory'}", *(cell(row, program) for program in programs)]

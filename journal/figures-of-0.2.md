@@ -1,0 +1,99 @@
+# The figures of release 0.2
+
+[The performance page](../docs/performance.md) lists every run against its target. This entry says how the runs were taken, and what they show.
+
+## Method
+
+Each of three sittings had a fresh virtual machine of its own, with 32 vCPUs of an AMD EPYC and 128 GiB, on a host with other tenants.
+One unrecorded run warmed it. Seeds were new, and every run is in [results.jsonl](../docs/performance/results.jsonl). None was repeated to replace a figure.
+
+1. At fb308426: `kestrel` and `kestrel-kill` in turns with 0.1 and the first version, on three seeds, and first runs of the long scenarios.
+2. At fb308426: the other first runs, `limit`, FRR and BIRD, and further runs on five nodes and with TCP-MD5.
+3. At 9b32250d, which adds [more barriers between sites](far-bursts.md#at-full-size) and a [smaller share for stalled clients](bugs/bug-742-stalled-clients-take-more-memory.md): three sites, and further runs of the others.
+
+The short scenarios had been run before, at d8792863. Where the latest commit has fewer than three runs, the page also shows the earlier ones.
+So a row's spread includes that between machines, and between commits. `kestrel` itself was not run again at 9b32250d.
+
+## In turns with 0.1 and the first version
+
+These are our medians over theirs, so less than 1 is better. Losses are bold. Both ran under 0.1's lab, which takes more processor time than ours.
+
+| | over 0.1 | over the first version |
+| --- | --- | --- |
+| 4M paths in | 0.54 | **1.42** |
+| full table to all clients | 0.91 | **1.21** |
+| skewed burst, p99 | 0.40 | 1.00 |
+| even burst, p99 | 0.29 | **1.18** |
+| 900,000 prefixes withdrawn | 0.73 | **1.53** |
+| and announced again | 0.68 | **1.52** |
+| a node's peak memory | **1.15** | 0.70 |
+| p99 around a node's death | 0.18 | 0.18 |
+| and the leader's | 0.28 | 0.24 |
+
+0.2 beat 0.1 in every time on every seed, and needs more memory. The first version is still faster at all bulk work, and in an even burst.
+The ratios of 0.1's bursts flatter us: two of its runs had 14 and 45 s of steal time, against our 1 s. On the seed where both were calm they are 0.65 and 0.76.
+
+FRR took eleven times as long as we to load, and BIRD fifteen times. Neither had finished the join when its 150 s ended, and BIRD had 1,059 sessions down.
+
+## Targets
+
+A target is met only if every run met it.
+
+| load | met | missed in some runs | missed in every run |
+| --- | --- | --- | --- |
+| reference | full table, packing, memory, two flaps, clients that send routes, and the same after faults | burst on 5 nodes | load, both bursts, withdrawing, announcing, cores of 5 nodes |
+| a death | a node of 16 or of 5, the leader of 16 | the leader of 5, the busiest upstream's node, the only ingress node | during table transfers |
+| three sites | | load, single changes | burst, loss of a site |
+| TCP-MD5 | full table | skewed burst | even burst |
+| small changes beside bulk | an upstream's reset, a join, a flood | announcing | withdrawing, an import policy change |
+| maintenance, BFD, RPKI | upgrade, rollback, rolling restart, adding and removing a node, BFD, RPKI | | idle processor use |
+| services | route targets, a PE's death, 5,000 PEs | memory | connecting, burst, urgent routes behind bulk, both deaths |
+| scale | data centre, many policies | | `carrier`, which was cut off |
+
+Stalled clients should delay nobody, and no number was set for that. They raised the others' p99 by a half or more in all three runs, so we count it as missed.
+
+**More barriers between sites showed no gain here.** Before f527f505, one run had a burst's p99 of 521 ms, and 529 ms around the site's loss.
+After it, three runs had 324, 854 and 1,055 ms, and 959, 643 and 1,055 ms, with 4 to 14 s of steal time. So all three were worse at the site's loss.
+They had another machine and other seeds, and did not take turns, so this proves no loss either. The 133 to 199 ms of [the runs that chose the change](far-bursts.md#at-full-size) did not recur.
+
+## Distance from the rooflines
+
+| row | roofline | where it comes from | our median over it |
+| --- | --- | --- | --- |
+| either burst, 16 nodes | 11 ms | A model: a pass every 4 ms, 0.3 ms for each hop, 2.3 ms for the pass itself and 1.8 ms for the lab. A shorter period costs too many frames, at [21 to 29 µs each](shared-stream.md). | 2.3 |
+| burst, 5 nodes | 12 ms on 7 cores | The same model with a pass every 6 ms. | 1.35, on 2.5 times the cores |
+| the same when every client sends routes | 12 ms | The same. | 1.6 |
+| withdrawing, announcing | 1.6 s, 1 s | Earlier runs of `limit`, which took 1.96 and 0.96 s this time. | 3.7, 4.5 |
+| full table to all clients | 1.34 s | This time's one run of `limit`. | 1.7 |
+| the same with TCP-MD5 | 5.3 s | [The kernel's cost for 18 million frames](signing.md#roofline). | 2.6 |
+| three sites: single changes, burst | 90 ms | Four and a half round trips of 20 ms. | 1.2, 9.5 |
+| BFD | 0.3 s | The detection time, 3 × 100 ms. | 2.2 |
+
+`limit` delivers a burst in 3.1 ms, but replicates and decides nothing. The other rows have no roofline.
+The flap is furthest from its own. [One routing thread on each node binds it](far-bursts.md#the-same-switches-in-one-room), and each change costs [seven times the estimate](route-cost.md#the-roofline).
+
+## Runs with much steal time
+
+Steal time is summed over the 32 vCPUs. These runs had 40 s or more.
+
+| run | commit | seed | steal, s |
+| --- | --- | --- | --- |
+| `carrier` | fb308426 | 61001 | 709 |
+| `kestrel-worst` | d8792863 | 52807 | 203 |
+| `kestrel-bystander` | 9b32250d | 62002 | 149 |
+| `kestrel --signed` | fb308426 | 61003 | 80 |
+| `kestrel --nodes 5` | fb308426 | 61003 | 61 |
+| `kestrel-kill` | fb308426 | 61002 | 54 |
+| `kestrel` | f675947c | 61003 | 45 |
+| `services` | d8792863 | 52802 | 42 |
+
+`carrier` so lost 5% of its machine. The signed run with 80 s had a skewed p99 twenty times that of the other two. But the signed even burst also missed by far with 4 s, so the host does not explain that miss.
+The only misses for the busiest upstream's node, and for bystanders of an announcement, came in runs of this table.
+
+## What was not run
+
+- `carrier` to its end. It was cut off after 420 s. The cold start took 186 s, and 50 s into a later phase, with 15 s of churn, the peers had still not sent all their input. No session was down.
+  The record does not say which phase that was, nor what memory the nodes took.
+- `blackout`, which has no time to measure, and `kestrel` on three nodes.
+- A third run of `many-policies` and `services-kill`.
+- A second run of `kestrel-flap`, `kestrel-talking`, `kestrel-grow`, `kestrel-rolling`, `eighty-feeds`, the idle cluster, `services-large`, `beyond` and `limit`.
