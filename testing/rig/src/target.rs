@@ -46,7 +46,7 @@ pub fn threads() -> &'static [usize] {
 fn share_of_cores(nodes: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     match cores / nodes {
-        6 => 6,
+        5 | 6 => 6,
         share => share.saturating_sub(1).clamp(1, 11),
     }
 }
