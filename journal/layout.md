@@ -29,13 +29,10 @@ This was read and counted, not built. Neither imports another stage. What stands
 
 The order that should work: give `Slots` an output enum of its own, which the worker routes to the bus; put the worker's reads behind a few queries; then move the files. `steering` is the easier one to begin with.
 
-## Circles that remain
+## Circles
 
-| crate | circle | what would end it |
-| --- | --- | --- |
-| `bgp` | `family`, `nlri`, `update` and their neighbours | `Family` leads to each codec, and each codec names `Family` and `Verdict`. Keeping the enum apart from the table would make a new family edit two lists, so this one is kept. |
-| `rib` | `inspect` with `loc_rib`, `adj_in` and `export`; `batch` with `loc_rib` | Part the excerpts and change logs, which the tables write, from the queries that read them. Move `Home` down. |
-| `cluster` | `safety` with `map`, `change` and `links`; `map` with `restart` | `safety` holds both plain types (`Duty`, `Releases`) and the state machine above them. Move the types down. |
-| `tcp` | `budget` and `connection` | Each connection carries its `Share`. Move that, with `Witness` and `Age`, below both. |
-| `node` | `bus` and `stream` | Move `EncodedOrder` down. |
-| `bmp`, `wire`, `guard` | one pair of files each | `monitor` and `difference`, `batch` and `segment`, `run` and `watchdog`: one name each points back. |
+`make test` runs `scripts/import_circles.py`, which found one in each of seven more crates. Each came from a plain type that lived in the module above its users, and ended when that moved down:
+`Duty`, `Releases`, `Restart` and the founders' answers in `cluster`; positions, excerpts and the change log in `rib`; `Share` in `tcp`; and one type or file each in `node`, `bmp`, `wire` and `guard`.
+
+One is kept, in `bgp`. `Family` leads to each codec, and each codec names `Family` and `Verdict`. Keeping the enum apart from the table would make a new family edit two lists.
+The script does not look inside a top-level module.

@@ -34,6 +34,8 @@ Shards and Adj-RIBs-In now also read ahead for the next routes.
 
 ## What did not help
 
+- **Fat LTO with one codegen unit**, in four turns of `kestrel` on a quiet machine, saved 2.6% of all processor time. A join took 2.09 to 2.26 s against 2.35 to 2.48, and a withdrawal 5.6 to 6.1 s against 5.8 to 6.2.
+  The load gained nothing. The build took 581 s instead of 133, which `make test` has no room for. To try it, set `CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
 - **Huge pages** took a fifth off the replayed withdrawal, and nothing off the load. They stay off for [their memory](pacing.md).
 - **[Sending large unsigned frames on the sender threads](../experiments/bulk-to-senders.patch).** In two pairs of runs on a busy machine, a flap of 400,000 routes took 1.6 to 2.4 s with it and 2.2 to 4.1 without. That is within the noise, and worth a quiet machine.
 - We expected the proofs and the copying of attributes to cost most. It was cold memory: a step's own freshly allocated tables, and the allocator's free lists, which cost a cache miss for each short-lived block.

@@ -84,6 +84,6 @@ A peer often sees 200 ms more than the command. That fits its retransmission tim
 
 ## The rules in full, at ff4447b3
 
-A second cluster [takes the sessions over](../docs/upgrade.md). Each cluster's map has its *duty* (`cluster/safety/duty.rs`), and a silent one gives no stage a lease. `stratus upgrade` carries each Adj-RIB-In to a *mirror* session there,
+A second cluster [takes the sessions over](../docs/upgrade.md). Each cluster's map has its *duty* (`cluster/duty.rs`), and a silent one gives no stage a lease. `stratus upgrade` carries each Adj-RIB-In to a *mirror* session there,
 and compares a digest of what both would send of each route. In the pause the old cluster acknowledges no input, both tables come to rest, and the old slots are *sealed*: nothing more enters their journals.
 Each session then replaces its mirror. One entry in the old log commits that.

@@ -117,6 +117,7 @@ cargo_tests() {
 
 check rustfmt cargo fmt --all --check
 check "file lengths" no_long_files
+check "import circles" scripts/import_circles.py
 check "planted bugs" planted_bugs_apply
 # No build keeps all cores busy by itself.
 check build make --no-print-directory build &

@@ -8,9 +8,9 @@ use bgp::{ByFamily, Dialect, Families, Family, Format, Key, Payload, Reader, Rou
 use config::LocationId;
 use rib::inspect::{Excerpt, Importer, bucket_of};
 
+use crate::followed::{Followed, Read, Table};
 use crate::message::About;
 use crate::mirror::{ABSENT, ACCEPTED, Digest, Held, RECEIVED};
-use crate::monitor::{Followed, Read, Table};
 
 /// A key, its path id and its payload.
 type Named = (Key, u32, Vec<u8>);

@@ -7,14 +7,16 @@
 //! There are no sockets, threads or clocks here.
 
 mod difference;
+mod followed;
 mod message;
 mod mirror;
 mod monitor;
 mod peer;
 
 pub use difference::Comparison;
+pub use followed::{Read, Table};
 pub use message::termination;
-pub use monitor::{Monitor, Read, Table};
+pub use monitor::Monitor;
 pub use peer::{Ending, PeerUp, SessionNews};
 
 /// Our end of every connection. As it never changes, a new connection ends the one that a dead node left open.

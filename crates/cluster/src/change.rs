@@ -6,7 +6,7 @@ use guard::Quarantine;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::safety::releases::Releases;
+use crate::releases::Releases;
 use crate::settings::Settings;
 
 /// What an operator can ask for.

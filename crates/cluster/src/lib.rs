@@ -17,6 +17,8 @@
 
 mod api;
 mod change;
+mod duty;
+mod founding;
 mod health;
 mod leader;
 mod links;
@@ -25,6 +27,7 @@ mod local;
 mod map;
 mod member;
 mod message;
+mod releases;
 mod restart;
 mod safety;
 mod settings;
@@ -33,6 +36,7 @@ mod timing;
 
 pub use api::{Event, Output, Progress, ProofId, Request, Setup, Status};
 pub use change::{Change, Refusal, Ticket};
+pub use duty::{Attempt, Duty, DutyStep};
 pub use health::{Answers, Fault, LinkStats, PathEvidence, PeerPath, PeerPaths, Role};
 pub use ids::{
     Birth, ClusterId, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SHARDS, SLOT_MODULUS,
@@ -42,14 +46,13 @@ pub use links::credit::{Credit, Sent};
 pub use links::lane::Lane;
 pub use links::pipes::{Parcel, Pipes};
 pub use load::{Load, NodeLoad, RouteBytes};
-pub use map::{Content, Holder, Map, Node, NodeState, Shard, Slot};
+pub use map::{Content, Holder, Map, Node, NodeState, Restart, Shard, Slot};
 pub use member::Member;
-pub use restart::{Restart, RestartFinding, RestartReport};
+pub use releases::Releases;
+pub use restart::{RestartFinding, RestartReport};
 pub use safety::admission::Admitted;
-pub use safety::duty::{Attempt, Duty, DutyStep};
 pub use safety::formation::Notice;
 pub use safety::record::{DiskFile, Unreadable};
-pub use safety::releases::Releases;
 pub use safety::state::{Declaration, LazyRedundancy, Redundancy};
 pub use settings::{NodeSettings, Settings};
 pub use timing::{GIVE_UP_AFTER, LONGEST_ELECTION, RETRY_AFTER, STUCK_AFTER, Timing};

@@ -14,6 +14,31 @@ use serde::{Deserialize, Serialize};
 use crate::health::{Fault, Role};
 use crate::settings::Settings;
 
+/// The latest restart. The default is one that is over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Restart {
+    /// Counts those of a generation.
+    pub number: u32,
+    /// While it lasts: the nodes that are ready, each with the map under which it found so.
+    pub(crate) ready: Option<BTreeMap<NodeId, MapVersion>>,
+}
+
+impl Restart {
+    pub(crate) fn begin(number: u32) -> Restart {
+        let ready = Some(BTreeMap::new());
+        Restart { number, ready }
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.ready = None;
+    }
+
+    /// Whether it has yet to end.
+    pub fn is_running(&self) -> bool {
+        self.ready.is_some()
+    }
+}
+
 /// The roster and the placement, as of one log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Map {

@@ -4,21 +4,10 @@
 //! time. It ends when the Loc-RIB has the routes of the peers that the nodes remember. Each node answers
 //! for its own list of those, and for its own shards. A majority must, so one empty disk does no harm.
 
-use std::collections::BTreeMap;
-
 use ids::{MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::map::Map;
-
-/// The latest restart. The default is one that is over.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Restart {
-    /// Counts those of a generation.
-    pub number: u32,
-    /// While it lasts: the nodes that are ready, each with the map under which it found so.
-    ready: Option<BTreeMap<NodeId, MapVersion>>,
-}
+use crate::map::{Map, Restart};
 
 /// What a worker says of the restart in its map. It counts only for that one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,22 +27,6 @@ pub enum RestartFinding {
     Ready(NodeId),
     /// The deferral time is over.
     Timeout,
-}
-
-impl Restart {
-    pub(crate) fn begin(number: u32) -> Restart {
-        let ready = Some(BTreeMap::new());
-        Restart { number, ready }
-    }
-
-    pub(crate) fn end(&mut self) {
-        self.ready = None;
-    }
-
-    /// Whether it has yet to end.
-    pub fn is_running(&self) -> bool {
-        self.ready.is_some()
-    }
 }
 
 impl RestartReport {

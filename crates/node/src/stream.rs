@@ -18,7 +18,7 @@ use cluster::{Epoch, NodeId, SlotId, Tenure};
 use rib::{Delta, Holds, Layout, Uncut};
 use serde::{Deserialize, Serialize};
 
-use crate::bus::messages::EncodedOrder;
+use crate::encoded_order::EncodedOrder;
 
 /// All streams take their turns at a link as if they were this one slot.
 pub(crate) const STREAMS: SlotId = SlotId(u16::MAX);

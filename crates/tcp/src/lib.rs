@@ -29,6 +29,7 @@ mod receive;
 mod rough;
 mod segment;
 mod send;
+mod share;
 mod state;
 mod timing;
 mod wake;

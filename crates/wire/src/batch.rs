@@ -5,14 +5,13 @@
 
 use std::net::IpAddr;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use tcp::{Flags, Transmit};
+use tcp::Flags;
 
-use crate::frame::{Frame, Hop};
+use crate::frame::Frame;
 use crate::md5_lanes::Messages;
-use crate::segment::Head;
+use crate::segment::{Head, Segments};
 
 /// Something to send, which a [`Batch`] turns into frames.
 #[derive(Clone, Debug)]
@@ -21,15 +20,6 @@ pub enum Outgoing {
     Frame(Frame),
     /// A transmit of TCP.
     Segments(Segments),
-}
-
-/// A transmit, with all that it takes to address and sign it.
-#[derive(Clone, Debug)]
-pub struct Segments {
-    pub(crate) transmit: Transmit,
-    pub(crate) hop: Hop,
-    pub(crate) ttl: u8,
-    pub(crate) md5_key: Option<Arc<[u8]>>,
 }
 
 impl Segments {
@@ -181,12 +171,17 @@ impl Batch {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tcp::Transmit;
+
     use std::net::SocketAddr;
 
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::frame::Hop;
     use crate::frame::{Arrival, Mac};
     use crate::ip::Datagram;
     use crate::segment::Packet;

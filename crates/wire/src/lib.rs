@@ -29,7 +29,7 @@ mod segment;
 mod tester;
 mod udp;
 
-pub use batch::{Batch, Outgoing, Segments};
+pub use batch::{Batch, Outgoing};
 pub use bundle::{Bundler, ETHER_TYPE_BUNDLE, unbundle};
 pub use fragments::{Fragment, Reassembly};
 pub use frame::{Frame, Interface, Mac, source_mac};
@@ -39,6 +39,6 @@ pub use merged::{MAX_FRAME_BYTES, MAX_MERGED_BYTES, split_merged};
 pub use neighbours::{GatewayEvent, GatewayState};
 pub use port::{Inbound, Layout, Port};
 pub use probe::PROBE_PORT;
-pub use segment::Packet;
+pub use segment::{Packet, Segments};
 pub use tester::{Heard, Tester};
 pub use udp::Udp;

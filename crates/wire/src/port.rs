@@ -10,13 +10,13 @@ use std::time::Instant;
 use ipnet::IpNet;
 use tcp::Transmit;
 
-use crate::batch::{Outgoing, Segments};
+use crate::batch::Outgoing;
 use crate::doors::Doors;
 use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
 use crate::icmp::{self, TooBig};
 use crate::ip::{self, Datagram};
 use crate::neighbours::{Discovery, GatewayEvent, GatewayState, Neighbours};
-use crate::segment::Packet;
+use crate::segment::{Packet, Segments};
 use crate::{arp, ndp, probe};
 
 const MAX_ANSWERS: usize = 512;

@@ -5,13 +5,13 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 
 use etherparse::TcpSlice;
 use md5::{Digest, Md5};
 use smallvec::SmallVec;
 use tcp::{Flags, Options, Segment, Transmit};
 
-use crate::batch::Segments;
 use crate::frame::{Frame, Hop, Mac, TCP_CHECKSUM_AT, field};
 use crate::ip::{self, Datagram, Header};
 
@@ -132,6 +132,15 @@ fn parse_options(mut bytes: &[u8]) -> Option<(Options, Option<Signature>)> {
 fn signed_parts<'a>(pseudo_header: &'a [u8], tcp: &'a [u8]) -> [&'a [u8]; 4] {
     let (before, after) = (..TCP_CHECKSUM_AT, TCP_CHECKSUM_AT + 2..FIXED_BYTES);
     [pseudo_header, &tcp[before], &[0, 0], &tcp[after]]
+}
+
+/// A transmit, with all that it takes to address and sign it.
+#[derive(Clone, Debug)]
+pub struct Segments {
+    pub(crate) transmit: Transmit,
+    pub(crate) hop: Hop,
+    pub(crate) ttl: u8,
+    pub(crate) md5_key: Option<Arc<[u8]>>,
 }
 
 /// All that comes before a payload of some length, with the signature left blank.

@@ -6,7 +6,7 @@
 use guard::Quarantine;
 
 use crate::change::Change;
-use crate::safety::releases::Releases;
+use crate::releases::Releases;
 use crate::safety::state::State;
 use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;

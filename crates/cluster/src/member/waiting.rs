@@ -2,9 +2,9 @@
 
 use ids::NodeId;
 
+use crate::founding::Hold;
 use crate::local::Local;
 use crate::safety::bootstrap::{self, Lack};
-use crate::safety::formation::Hold;
 use crate::settings::Stamp;
 
 const RECOVER: &str = "`stratus cluster recover --without`";

@@ -4,37 +4,10 @@
 //! or another cluster's. A configuration file's list of nodes plays no part: it only says whom to call.
 
 use ids::NodeId;
-use serde::{Deserialize, Serialize};
 
+use crate::founding::{Answer, OnDisk};
 use crate::safety::voters::{Voters, count};
 use crate::settings::Stamp;
-
-/// What a disk holds of this cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum OnDisk {
-    Nothing,
-    /// The record that `stratus cluster create` wrote, on which no generation has built.
-    Created,
-    Record,
-}
-
-impl OnDisk {
-    pub(crate) fn of(stamp: Option<Stamp>) -> OnDisk {
-        match stamp {
-            None => OnDisk::Nothing,
-            Some(stamp) if stamp.founded == 0 => OnDisk::Created,
-            Some(_) => OnDisk::Record,
-        }
-    }
-}
-
-/// What a node that is in no generation says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Answer {
-    pub(crate) on_disk: OnDisk,
-    /// Its file says `standalone = true`.
-    pub(crate) is_standalone: bool,
-}
 
 /// Why the nodes that answer are not enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use postcard::take_from_bytes;
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::safety::releases::Releases;
+use crate::releases::Releases;
 use crate::settings::{NodeSettings, Settings};
 use crate::timing::Timing;
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Duty;
+use crate::releases::Releases;
 use crate::safety::old_formats::{self, OldRecord};
-use crate::safety::releases::Releases;
 use crate::safety::voters::Voters;
 use crate::settings::{Settings, Stamp};
 

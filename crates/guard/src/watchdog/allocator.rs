@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use super::appetite;
+use crate::run::appetite;
 use crate::{Cause, run};
 
 /// More stack than the allocator needs. A stage that has left less has as good as overflowed it.

@@ -3,7 +3,8 @@
 use super::{AdjIn, Routes};
 use crate::{
     Source,
-    inspect::{ChangeCursor, ChangeLog, Changes, Keys, Picker},
+    change_log::{ChangeCursor, ChangeLog, Changes},
+    excerpt::{Keys, Picker},
     tables::each_table,
 };
 

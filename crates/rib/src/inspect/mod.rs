@@ -7,22 +7,21 @@
 
 mod by_targets;
 mod census;
-mod changes;
-mod excerpt;
 mod inbound;
 mod outbound;
 mod preview;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::changes::ChangeLog;
 pub use self::{
     census::{ExportCensus, Hits, ImportCensus, Likes},
-    changes::{Buckets, ChangeCursor, Changes, bucket_of},
-    excerpt::{Excerpt, Keys, Nlri, Picker, Row, Window},
     inbound::{Accepted, Importer, Refusal},
     outbound::{Outbound, Withheld},
     preview::{Batch, Counts, Example, Findings, Kind, Preview},
+};
+pub use crate::{
+    change_log::{Buckets, ChangeCursor, Changes, bucket_of},
+    excerpt::{Excerpt, Keys, Nlri, Picker, Row, Window},
 };
 
 use bgp::{Family, Key, Membership, with_format};

@@ -6,8 +6,9 @@ use config::LocationId;
 use super::{Decided, LocRib};
 use crate::{
     Path,
+    change_log::{ChangeCursor, ChangeLog, Changes},
+    excerpt::{Excerpt, Keys, Nlri, Picker, Row, Window},
     family::typed,
-    inspect::{ChangeCursor, ChangeLog, Changes, Excerpt, Keys, Nlri, Picker, Row, Window},
     tables::each_table,
 };
 

@@ -11,14 +11,11 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
 
-use super::{
-    position::{Home, Position, Span},
-    targets::Targets,
-    values::Value,
-};
+use super::{targets::Targets, values::Value};
 use crate::{
     family::{TableFormat, spread},
     limits::PAGE_ROWS,
+    position::{Home, Position, Span},
 };
 
 #[derive(Clone)]

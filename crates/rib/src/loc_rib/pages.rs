@@ -11,7 +11,6 @@ use ids::{LogIndex, SHARDS, ShardId};
 use super::{
     key_index::KeyIndex,
     page::{Page, Row, Tidied, Undo, most_rows},
-    position::{Home, Position, RD_BITS, Span},
     store::{WARM_RUN, warm},
     values::Value,
 };
@@ -19,6 +18,7 @@ use crate::{
     batch::Change,
     family::TableFormat,
     limits::{HOME_ROWS, PAGE_ROWS, SLICE},
+    position::{Home, Position, RD_BITS, Span},
     secret::SecretHash,
 };
 

@@ -7,10 +7,8 @@ use bgp::Family;
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    position::Span,
-    skips::{Skip, Skips},
-};
+use super::skips::{Skip, Skips};
+use crate::position::Span;
 
 /// A range of one table as of one index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -11,8 +11,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
 
-use super::{page::Row, position::Home, store::DecisionId, table::Table, values::Value};
-use crate::{Decision, family::TableFormat, routes::read_counted};
+use super::{page::Row, store::DecisionId, table::Table, values::Value};
+use crate::{Decision, family::TableFormat, position::Home, routes::read_counted};
 
 const DATED: u8 = 1;
 const ABSENT: u8 = 2;

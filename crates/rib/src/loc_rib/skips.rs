@@ -7,7 +7,7 @@
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use super::position::{Span, hash};
+use crate::position::{Span, hash};
 
 /// A range as of one index, whose later moves were dated by a node that has not seen them.
 #[derive(Clone, Copy, Serialize, Deserialize)]

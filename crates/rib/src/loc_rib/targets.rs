@@ -10,12 +10,15 @@ use ids::LogIndex;
 use super::{
     page::{Page, Row, Seen},
     pages::RowId,
-    position::{Home, Span},
     table::Table,
     values::{Value, Values},
 };
 use crate::{
-    Decision, TargetFilter, family::TableFormat, limits::INDEXED_TARGETS, secret::SecretHash,
+    Decision, TargetFilter,
+    family::TableFormat,
+    limits::INDEXED_TARGETS,
+    position::{Home, Span},
+    secret::SecretHash,
     target_filter::targets_of,
 };
 

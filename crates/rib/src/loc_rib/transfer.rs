@@ -11,12 +11,17 @@ use serde::{Deserialize, Serialize};
 use super::{
     page::{Seen, Undo},
     portable::{Route, Routes, Writer},
-    position::{Home, Position, Span},
     skips::{Skip, Skips},
     table::Table,
     values::Value,
 };
-use crate::{Malformed, family::TableFormat, limits::SLICE, secret::SecretHash};
+use crate::{
+    Malformed,
+    family::TableFormat,
+    limits::SLICE,
+    position::{Home, Position, Span},
+    secret::SecretHash,
+};
 
 /// What one slice takes from a former table.
 const RECALLED_BYTES: usize = 128 << 10;

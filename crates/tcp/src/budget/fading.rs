@@ -6,22 +6,13 @@
 
 use std::time::{Duration, Instant};
 
+use crate::share::Age;
 use crate::timing::TARGET_QUEUE as TARGET;
 
 /// A frame loses all but 1/e of its weight in so many times the link's queue.
 const QUEUES_PER_FADE: u32 = 4;
 /// The lateness may be that of slow peers, who must not keep the window from the others for long.
 const MOST_STRETCH: u32 = 3;
-
-/// Time, counted in fades.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Age(f64);
-
-impl Age {
-    pub(super) fn left_since(self, before: Age) -> f64 {
-        (before.0 - self.0).exp()
-    }
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Fading {

@@ -10,7 +10,8 @@ use std::sync::{Arc, LazyLock};
 use ids::{ClusterId, Incarnation, LogIndex, NodeId};
 
 use crate::change::{Change, Ticket};
-use crate::safety::bootstrap::{self, Answer, OnDisk};
+use crate::founding::{Answer, OnDisk};
+use crate::safety::bootstrap;
 use crate::safety::record::{DiskFile, Record};
 use crate::safety::state::{Command, Findings, Newcomer, Outcome, State, Submission};
 use crate::settings::{NodeSettings, Settings};

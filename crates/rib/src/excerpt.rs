@@ -180,7 +180,7 @@ impl<'a> Picker<'a> {
         Picker::of_buckets(window, u64::MAX)
     }
 
-    /// The same, for only some [buckets](super::bucket_of).
+    /// The same, for only some [buckets](crate::change_log::bucket_of).
     pub fn of_buckets(window: Window, buckets: u64) -> Picker<'a> {
         Picker {
             buckets,
@@ -216,7 +216,8 @@ impl<'a> Picker<'a> {
             Keys::One(only) => named == *only,
             Keys::After(_, after) => Some(&named) > after.as_ref(),
         } && self.cut_at.as_ref().is_none_or(|last| named <= *last)
-            && (self.buckets == u64::MAX || self.buckets & super::bucket_of(&named) != 0);
+            && (self.buckets == u64::MAX
+                || self.buckets & crate::change_log::bucket_of(&named) != 0);
         let Some(set) = is_wanted.then(set).flatten() else {
             return;
         };

@@ -30,7 +30,7 @@ impl Home {
     /// That of the routes which must overtake all others.
     pub(crate) const URGENT: Home = Home(0);
     /// No route has it, so a span can end after every position.
-    pub(super) const NONE: Home = Home(u32::MAX);
+    pub(crate) const NONE: Home = Home(u32::MAX);
 
     /// What the routes of a decision most likely share with later decisions: the lowest route target, or
     /// else the origin AS, or else the next hop.
@@ -53,7 +53,7 @@ impl Home {
 
     /// The home of a route that appears with a decision of this home.
     #[inline]
-    pub(super) fn for_key<F: TableFormat>(self, key: &F::Key) -> Home {
+    pub(crate) fn for_key<F: TableFormat>(self, key: &F::Key) -> Home {
         if F::is_urgent(key) {
             Home::URGENT
         } else {
@@ -68,14 +68,14 @@ impl Home {
         Span::new(start, start.saturating_add(1 << 32))
     }
 
-    pub(super) fn position<F: TableFormat>(self, key: &F::Key) -> Position {
+    pub(crate) fn position<F: TableFormat>(self, key: &F::Key) -> Position {
         let place = (hash(&F::without_rd(key)) >> (32 + RD_BITS)) << RD_BITS;
         self.span().start | place | hash(key) >> (u64::BITS - RD_BITS)
     }
 }
 
 /// The same on every node. A peer needs 2^32 tries for each route that it wants at one position.
-pub(super) fn hash(value: &impl Hash) -> u64 {
+pub(crate) fn hash(value: &impl Hash) -> u64 {
     let mut hasher = SipHasher13::new();
     value.hash(&mut hasher);
     std::hash::Hasher::finish(&hasher)
@@ -129,7 +129,7 @@ impl Span {
 
     /// Whether a route lies in it. The key is hashed only if the span cuts through its home.
     #[inline]
-    pub(super) fn has<F: TableFormat>(self, home: Home, key: &F::Key) -> bool {
+    pub(crate) fn has<F: TableFormat>(self, home: Home, key: &F::Key) -> bool {
         let common = self.within(home.span());
         common.is_some_and(|it| it == home.span() || it.contains(home.position::<F>(key)))
     }

@@ -74,7 +74,7 @@ fn present() -> Option<(Appetite, bool)> {
 
 /// Counts so many more bytes, or returns false if the unit may not have them.
 #[inline]
-pub(super) fn take(bytes: usize) -> bool {
+pub(crate) fn take(bytes: usize) -> bool {
     present().is_none_or(|(before, is_quick)| {
         let after = before.with(bytes, usize::saturating_add);
         let is_sated = after.counted[0] > MOST_BYTES
@@ -85,7 +85,7 @@ pub(super) fn take(bytes: usize) -> bool {
 }
 
 #[inline]
-pub(super) fn give_back(bytes: usize) {
+pub(crate) fn give_back(bytes: usize) {
     present().inspect(|(it, _)| APPETITE.set(it.with(bytes, usize::saturating_sub)));
 }
 

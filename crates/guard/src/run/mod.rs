@@ -1,6 +1,8 @@
 //! Running a stage under guard, and telling the watchdog how it is getting on.
 #![allow(unsafe_code)]
 
+pub(crate) mod appetite;
+
 use std::{
     cell::Cell,
     ops::ControlFlow,
@@ -95,7 +97,7 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
         ControlFlow::Break(cause) => {
             let unit = vitals.unit.load(Relaxed);
             leave();
-            crate::watchdog::appetite::write_off(unit);
+            appetite::write_off(unit);
             HAS_HUNG.set(HAS_HUNG.get() || CAUSES[cause] == Cause::Hang);
             SEEMS_TO_PANIC.set(std::thread::panicking());
             Err(Bug::Interrupted(CAUSES[cause]))
