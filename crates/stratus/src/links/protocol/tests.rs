@@ -15,7 +15,7 @@ use crate::api::model::Event;
 /// Below `crates`: all that can define a message.
 const SOURCES: [&str; 19] = [
     "bgp/src",
-    "bmp/src/monitor.rs",
+    "bmp/src/followed.rs",
     "bmp/src/peer.rs",
     "stratus/src/api/bmp",
     "cluster/src",
