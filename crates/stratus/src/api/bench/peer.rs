@@ -97,9 +97,15 @@ impl Bench {
     }
 
     pub(in crate::api) fn announce(&mut self, prefix: &str) {
+        self.announce_all(&[prefix.to_owned()]);
+    }
+
+    /// In one UPDATE.
+    pub(in crate::api) fn announce_all(&mut self, prefixes: &[String]) {
         let (mut attrs, mut update) = (Attributes::new(PEER), Vec::new());
         attrs.local_pref = Some(100);
-        let nlri = [Nlri::from(prefix.parse::<Prefix>().unwrap())];
+        let nlri = |it: &String| Nlri::from(it.parse::<Prefix>().unwrap());
+        let nlri = Vec::from_iter(prefixes.iter().map(nlri));
         let dialect = Dialect {
             four_byte_as: false,
             ..Dialect::default()

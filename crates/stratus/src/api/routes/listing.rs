@@ -80,8 +80,12 @@ struct Page<'a> {
     rules: Rules,
     /// With our own AS.
     facts: (Arc<rib::Facts>, u32),
-    /// The rows that are yet to be looked at, the lowest key last, each with the number of its excerpt.
+    /// The rows that are yet to be looked at, each with the number of its excerpt. Once sorted, the lowest key is last.
     rows: Vec<(usize, &'a Row)>,
+    /// Those that have passed the sifting.
+    kept: Vec<(usize, &'a Row)>,
+    /// The peer of the last row, and its import policy. An excerpt has each peer's rows together.
+    peer: Option<(IpAddr, Option<Arc<Policy>>)>,
     /// What is listed of each set of each excerpt, by family and class.
     known: HashMap<(usize, u32, Family, u64), Option<Shown>, foldhash::fast::RandomState>,
     /// The same for decisions of which a peer is sent nothing that is wanted, by the shape of the NLRI too.
@@ -95,32 +99,43 @@ struct Page<'a> {
 }
 
 impl<'a> Page<'a> {
+    /// Drops the rows of which nothing is listed, until those that are kept would fill a page. Most
+    /// searches find little, and so have little to sort. Returns false if it must go on.
+    fn sift(&mut self, piece: &'a Piece, is_time_to_pause: &dyn Fn() -> bool) -> bool {
+        while let Some(&next) = self.rows.last() {
+            if self.bytes >= PAGE_BYTES || self.failure.is_some() {
+                break;
+            }
+            let listed = self.routes.len();
+            let goes_on = self.step(piece, next, is_time_to_pause);
+            if self.routes.len() > listed {
+                self.kept.push(next);
+            }
+            if !goes_on {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Begins anew, with the rows that are left in order, and these routes before them.
+    fn sort(&mut self, first: Vec<(RawRoute, Option<String>)>) {
+        self.rows.append(&mut self.kept);
+        (self.rows)
+            .sort_unstable_by(|(_, a), (_, b)| (&b.key, b.path_id).cmp(&(&a.key, a.path_id)));
+        (self.routes, self.bytes) = (first, 0);
+    }
+
     /// Returns false if it must go on.
     fn fill(&mut self, piece: &'a Piece, is_time_to_pause: &dyn Fn() -> bool) -> bool {
         while let Some(&(number, row)) = self.rows.last() {
-            guard::progress();
             if self.key.is_none_or(|(key, _)| *key != row.key) {
                 if self.bytes >= PAGE_BYTES {
                     return true;
                 }
                 self.key = Some((&row.key, self.bytes));
             }
-            let (likeness, listed) = (self.export_likeness(row), self.routes.len());
-            if likeness.is_some_and(|it| self.barren.contains(&it)) {
-                self.rows.pop();
-                // Finding a class is all that this has taken.
-                match self.rows.len().is_multiple_of(64) && is_time_to_pause() {
-                    true => return false,
-                    false => continue,
-                }
-            }
-            match self.add(number, &piece.excerpts[number], row) {
-                Ok(Poll::Ready(())) => drop(self.rows.pop()),
-                Ok(Poll::Pending) => return false,
-                Err(failure) => self.failure = Some(failure),
-            }
-            self.barren
-                .extend(likeness.filter(|_| self.routes.len() == listed));
+            let goes_on = self.step(piece, (number, row), is_time_to_pause);
             // The paths of one key are shown whole or not at all, and as text they take up to sixteen times as much.
             if self.bytes - self.key.map_or(0, |it| it.1) > heap::budget_bytes() / 128 {
                 self.failure = Some(too_long(&row.key));
@@ -128,11 +143,42 @@ impl<'a> Page<'a> {
             if self.failure.is_some() {
                 return true;
             }
-            if is_time_to_pause() {
+            if !goes_on {
                 return false;
             }
         }
         true
+    }
+
+    /// Takes the last of `rows`, unless its import is still pending. Returns false if it must pause.
+    fn step(
+        &mut self,
+        piece: &Piece,
+        (number, row): (usize, &Row),
+        is_time_to_pause: &dyn Fn() -> bool,
+    ) -> bool {
+        guard::progress();
+        let (likeness, listed, known) = (
+            self.export_likeness(row),
+            self.routes.len(),
+            self.known.len(),
+        );
+        let mut has_judged = false;
+        if !likeness.is_some_and(|it| self.barren.contains(&it)) {
+            match self.add(number, &piece.excerpts[number], row) {
+                Ok(Poll::Ready(())) => {}
+                Ok(Poll::Pending) => return false,
+                Err(failure) => self.failure = Some(failure),
+            }
+            if let Some(likeness) = likeness.filter(|_| self.routes.len() == listed) {
+                self.barren.insert(likeness);
+            }
+            has_judged = self.known.len() > known
+                || matches!(self.rules, Rules::Sent(..) | Rules::Withheld(..));
+        }
+        self.rows.pop();
+        // Finding a class and its verdict takes about as long as reading the clock.
+        !((has_judged || self.rows.len().is_multiple_of(64)) && is_time_to_pause())
     }
 
     /// Equal for routes that export treats alike.
@@ -155,13 +201,12 @@ impl<'a> Page<'a> {
         let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
         let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
         let ((facts, own_asn), validity) = (&self.facts, self.listing.validity);
-        let mut list = |labels, from, (attrs, reason): Shown| {
-            if validity.is_some() && facts.validity(destination(key), &attrs, *own_asn) != validity
-            {
+        let mut list = |labels, from, (attrs, reason): &Shown| {
+            if validity.is_some() && facts.validity(destination(key), attrs, *own_asn) != validity {
                 return;
             }
             self.bytes += ROUTE_BYTES + attrs.len();
-            let key = key.clone();
+            let (key, attrs, reason) = (key.clone(), attrs.clone(), reason.clone());
             (self.routes).push((
                 RawRoute {
                     key,
@@ -176,14 +221,14 @@ impl<'a> Page<'a> {
         let likeness = |class| (number, row.set, key.family(), class);
         match &mut self.rules {
             Rules::Best => {
-                let Some(path) = best() else {
-                    return Ok(Poll::Ready(()));
-                };
                 let shown = (self.known.entry(likeness(0))).or_insert_with(|| {
+                    let path = best()?;
                     matches(path.source, path.attrs).then(|| (path.attrs.to_vec(), None))
                 });
-                if let Some(shown) = shown {
-                    list(excerpt.decided(row).labels(), path.source, shown.clone());
+                if let Some(shown) = shown
+                    && let Some(path) = best()
+                {
+                    list(excerpt.decided(row).labels(), path.source, shown);
                 }
             }
             Rules::Received => {
@@ -191,29 +236,40 @@ impl<'a> Page<'a> {
                 let shown = (self.known.entry(likeness(0)))
                     .or_insert_with(|| matches(from, bytes).then(|| (bytes.to_vec(), None)));
                 if let Some(shown) = shown {
-                    list(row.nlri.labels(key), from, shown.clone());
+                    list(row.nlri.labels(key), from, shown);
                 }
             }
             Rules::Import(importer, config, wanted) => {
                 let (source, from) = (excerpt.source(row), excerpt.source(row).address);
-                let class = (config.peer(from))
-                    .map_or(0, |it| importer.class_of(key, bytes, &it.group.import));
-                if let Entry::Vacant(place) = self.known.entry(likeness(class)) {
-                    let Poll::Ready(outcome) = importer.run((source, key, bytes), |_| {}) else {
-                        return Ok(Poll::Pending);
-                    };
-                    let shown = match (outcome, *wanted) {
-                        (Ok(it), Import::Accepted) => {
-                            matches(from, &it.attrs).then_some((it.attrs, None))
-                        }
-                        (Err(refusal), Import::Refused) => matches(from, bytes)
-                            .then(|| (bytes.to_vec(), Some(importer.describe(source, refusal)))),
-                        _ => None,
-                    };
-                    place.insert(shown);
-                }
-                if let Some(shown) = &self.known[&likeness(class)] {
-                    list(row.nlri.labels(key), from, shown.clone());
+                self.peer.take_if(|it| it.0 != from);
+                let of_peer = || (from, config.peer(from).map(|it| it.group.import.clone()));
+                let policy = self.peer.get_or_insert_with(of_peer).1.as_ref();
+                let class = policy.map_or(0, |it| importer.class_of(key, bytes, it));
+                let shown = match self.known.entry(likeness(class)) {
+                    Entry::Occupied(place) => place.into_mut(),
+                    // A refused route is shown as it came, so import need not run on one that is not sought.
+                    Entry::Vacant(place) if *wanted == Import::Refused && !matches(from, bytes) => {
+                        place.insert(None)
+                    }
+                    Entry::Vacant(place) => {
+                        let Poll::Ready(outcome) = importer.run((source, key, bytes), |_| {})
+                        else {
+                            return Ok(Poll::Pending);
+                        };
+                        let shown = match (outcome, *wanted) {
+                            (Ok(it), Import::Accepted) => {
+                                matches(from, &it.attrs).then_some((it.attrs, None))
+                            }
+                            (Err(refusal), Import::Refused) => {
+                                Some((bytes.to_vec(), Some(importer.describe(source, refusal))))
+                            }
+                            _ => None,
+                        };
+                        place.insert(shown)
+                    }
+                };
+                if let Some(shown) = shown {
+                    list(row.nlri.labels(key), from, shown);
                 }
             }
             // No table is kept of what each peer was sent, so the export rules are run again.
@@ -226,7 +282,7 @@ impl<'a> Page<'a> {
                 let sent = show_guarded((key, best.source, best.attrs), preview);
                 for path in sent.map_err(Failure::bug)? {
                     if matches(path.source, &path.attrs) {
-                        list(path.labels, path.source, (path.attrs, None));
+                        list(path.labels, path.source, &(path.attrs, None));
                     }
                 }
             }
@@ -241,7 +297,7 @@ impl<'a> Page<'a> {
                         list(
                             nlri.labels(key),
                             path.source,
-                            (path.attrs.to_vec(), Some(reason)),
+                            &(path.attrs.to_vec(), Some(reason)),
                         );
                     }
                 }
@@ -316,15 +372,18 @@ impl Listing {
         dialect.families.iter().filter_map(of_family).collect()
     }
 
-    /// One that lists most routes reads no more than a page at a time.
-    fn window(&self, keys: Keys, nodes: usize) -> Window {
-        let mut window = tables::window(keys, nodes);
-        let lists_most = matches!(
+    fn lists_most(&self) -> bool {
+        let is_whole = matches!(
             self.table,
             Table::Best | Table::Received(Some(_), Import::Anything) | Table::Sent(..)
         );
-        if lists_most && self.search.is_empty() && self.within.is_none() && self.validity.is_none()
-        {
+        is_whole && self.search.is_empty() && self.within.is_none() && self.validity.is_none()
+    }
+
+    /// One that lists most routes reads no more than a page at a time.
+    fn window(&self, keys: Keys, nodes: usize) -> Window {
+        let mut window = tables::window(keys, nodes);
+        if self.lists_most() {
             window.most_routes = PAGE_BYTES / ROUTE_BYTES;
             window.most_bytes = window.most_bytes.min(PAGE_BYTES);
         }
@@ -441,22 +500,31 @@ impl Api {
         let (piece, rules) = self.read(listing, keys.clone(), (&map, &facts)).await?;
         let all = piece.excerpts.iter().enumerate();
         let all = all.flat_map(|(number, it)| it.rows.iter().map(move |row| (number, row)));
-        let mut rows =
+        let rows =
             Vec::from_iter(all.filter(|(_, it)| piece.covers(&it.key) && listing.wants(&it.key)));
-        rows.sort_unstable_by(|(_, a), (_, b)| (&b.key, b.path_id).cmp(&(&a.key, a.path_id)));
-        let page = Page {
+        let sets = rows
+            .len()
+            .min(piece.excerpts.iter().map(Excerpt::set_count).sum());
+        let mut page = Page {
             listing,
             rules,
             rows,
+            kept: Vec::new(),
+            peer: None,
             facts: (facts, self.running(&map)?.config.router.asn),
-            known: HashMap::default(),
+            known: HashMap::with_capacity_and_hasher(sets, Default::default()),
             barren: HashSet::default(),
             scratch: Attributes::default(),
-            routes: listing.own_defaults(&self.running(&map)?.config, &keys),
+            routes: Vec::new(),
             bytes: 0,
             key: None,
             failure: None,
         };
+        if !listing.lists_most() {
+            page = in_slices(page, |page, pause| page.sift(&piece, pause)).await?;
+            page.failure.take().map_or(Ok(()), Err)?;
+        }
+        page.sort(listing.own_defaults(&self.running(&map)?.config, &keys));
         let page = in_slices(page, |page, pause| page.fill(&piece, pause)).await?;
         page.failure.map_or(Ok(()), Err)?;
         let last = match page.rows.is_empty() {

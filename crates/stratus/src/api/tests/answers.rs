@@ -91,3 +91,33 @@ async fn a_change_that_cannot_be_tried_is_not_called_harmless() {
         "{refusal}"
     );
 }
+
+/// One shard has several pages of them.
+#[tokio::test(start_paused = true)]
+async fn a_search_lists_each_route_once_and_in_order_however_many_it_finds() {
+    let key = |n: u32| bgp::Key::Ipv4(bgp::Ipv4Prefix::masked(10 << 24 | n << 4, 28));
+    let is_in_shard = |&n: &u32| rib::shard_of(key(n)) == rib::ShardId(0);
+    let numbers = Vec::from_iter((0..1 << 20).filter(is_in_shard));
+    let prefixes = Vec::from_iter(numbers.iter().map(|&n| key(n).to_string()));
+    let mut bench = with_routes(1).await;
+    for some in prefixes.chunks(256).rev() {
+        bench.announce_all(some);
+        bench.run(1).await;
+    }
+    let tables = [json!({}), json!({"all": true}), json!({"from": PEER})];
+    let few = numbers.partition_point(|&n| n < 1 << 16);
+    for (within, count) in [("10.0.0.0/8", numbers.len()), ("10.0.0.0/12", few)] {
+        for mut query in tables.clone() {
+            (query["prefix"], query["match"]) = (within.into(), "within".into());
+            let query = Query(from_value(query).unwrap());
+            let answer = routes::listing::list(bench.api(0), query);
+            let body =
+                async { axum::body::to_bytes(answer.await.unwrap().into_body(), 1 << 24).await };
+            let lines = bench.serve(body).await.unwrap();
+            let routes =
+                serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>();
+            let listed = Vec::from_iter(routes.map(|it| it.unwrap()["prefix"].clone()));
+            assert_eq!(listed, prefixes[..count]);
+        }
+    }
+}
