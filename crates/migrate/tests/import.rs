@@ -367,9 +367,31 @@ fn a_file_that_is_not_understood_is_refused() {
             BIRD[..BIRD.find("    flow4 {").unwrap()].to_owned(),
             "cut short",
         ),
+        (
+            BIRD.replace("protocol bgp nice", "/* protocol bgp nice"),
+            "line 49: this comment is never closed",
+        ),
+        (
+            JUNOS.replace("import sane;", "---(more 40%)---\r import sane;"),
+            "line 33 has the pager's prompt",
+        ),
     ] {
         let error = import(&text, Vendor::of(&text).unwrap(), &Identity::default()).unwrap_err();
         assert!(error.to_string().contains(says), "{error}");
+    }
+}
+
+#[test]
+fn prompts_and_quotes_within_strings_change_nothing() {
+    let inches = |name| format!(r#"group {name} {{ traceoptions {{ file "19\" rack"; }}"#);
+    let quoted = JUNOS.replace("group clients {", &inches("clients"));
+    let quoted = quoted.replace("group upstream {", &inches("upstream"));
+    let logged = &JUNOS[JUNOS.find("routing-options").unwrap()..];
+    let logged = format!("\nnoc@rr1> show configuration | no-more\n{logged}\nnoc@rr1> ");
+    // BIRD has no escapes.
+    let bird = BIRD.replace(r#""leak""#, r#""leak\""#);
+    for (text, plain) in [(quoted, JUNOS), (logged, JUNOS), (bird, BIRD)] {
+        assert_eq!(imported(&text).1.text, imported(plain).1.text);
     }
 }
 

@@ -20,7 +20,12 @@ impl Token<'_> {
 }
 
 /// `signs` stand by themselves wherever they are. The longer ones must come first.
-pub(super) fn split<'a>(mut rest: &'a str, signs: &[&str]) -> anyhow::Result<Vec<Token<'a>>> {
+/// Within quotes, the character after `escape` closes nothing.
+pub(super) fn split<'a>(
+    mut rest: &'a str,
+    signs: &[&str],
+    escape: Option<char>,
+) -> anyhow::Result<Vec<Token<'a>>> {
     let (mut tokens, mut line, mut depth) = (Vec::new(), 1, 0);
     let sign = |text: &str| {
         signs
@@ -33,8 +38,11 @@ pub(super) fn split<'a>(mut rest: &'a str, signs: &[&str]) -> anyhow::Result<Vec
         let (len, text) = match first {
             _ if first.is_whitespace() => (first.len_utf8(), None),
             '#' => (until("\n").unwrap_or(rest.len()), None),
-            '/' if rest.starts_with("/*") => (until("*/").unwrap_or(rest.len()), None),
-            '"' | '\'' => match until(&rest[..1]) {
+            '/' if rest.starts_with("/*") => match until("*/") {
+                Some(len) => (len, None),
+                None => bail!("line {line}: this comment is never closed"),
+            },
+            '"' | '\'' => match quoted_len(rest, first, escape) {
                 Some(len) => (len, Some(&rest[1..len - 1])),
                 None => bail!("line {line}: this quote is never closed"),
             },
@@ -66,6 +74,18 @@ pub(super) fn split<'a>(mut rest: &'a str, signs: &[&str]) -> anyhow::Result<Vec
         "a brace or a parenthesis is never closed; is the file cut short?"
     );
     Ok(tokens)
+}
+
+/// The length of the string with which `text` begins, with both of its quotes.
+fn quoted_len(text: &str, quote: char, escape: Option<char>) -> Option<usize> {
+    let mut inside = text.char_indices().skip(1);
+    loop {
+        match inside.next()? {
+            (at, it) if it == quote => return Some(at + 1),
+            (_, it) if Some(it) == escape => _ = inside.next(),
+            _ => {}
+        }
+    }
 }
 
 /// Words up to a semicolon, or up to a block.

@@ -69,7 +69,7 @@ struct Session<'a> {
 }
 
 pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
-    let tokens = tokens::split(text, &SIGNS)?;
+    let tokens = tokens::split(text, &SIGNS, None)?;
     let (mut reader, mut sessions) = (Reader::default(), Vec::new());
     let mut all = statements(&tokens).into_iter();
     while let Some(mut statement) = all.next() {

@@ -9,7 +9,23 @@ pub(super) struct Line<'a> {
 }
 
 pub(super) fn split(text: &str) -> anyhow::Result<Vec<Token<'_>>> {
-    tokens::split(text, &["{", "}", "[", "]", ";"])
+    let tokens = tokens::split(text, &["{", "}", "[", "]", ";"], Some('\\'))?;
+    if let Some(pager) = (tokens.iter()).find(|it| !it.is_quoted && it.text.starts_with("---(more"))
+    {
+        let line = pager.line;
+        anyhow::bail!("line {line} has the pager's prompt; save `show configuration | no-more`");
+    }
+    let lines = tokens.chunk_by(|a, b| a.line == b.line);
+    Ok(Vec::from_iter(
+        lines.filter(|it| !is_prompt(it)).flatten().copied(),
+    ))
+}
+
+/// A terminal's log has lines like `noc@rr1> show configuration`. With no semicolon, they would
+/// become part of the next statement.
+fn is_prompt(line: &[Token]) -> bool {
+    let is_login = |it: &Token| !it.is_quoted && it.text.contains('@') && it.text.ends_with('>');
+    is_login(&line[0]) && !line.iter().any(|it| it.is(";") || it.is("{"))
 }
 
 /// Without those that are inactive. A list in brackets gives one line for each item.
