@@ -7,6 +7,8 @@ use std::path::Path;
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, de::Error};
 
+use crate::read_text;
+
 /// A bound that is misspelt or null must not pass for one that is absent, which admits more.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an entry with `prefix` and `exact`")]
@@ -26,7 +28,7 @@ fn length<'de, D: Deserializer<'de>>(value: D) -> Result<Option<u8>, D::Error> {
 
 /// The file as a list in TOML.
 pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
-    let lists: BTreeMap<String, Vec<Entry>> = serde_json::from_slice(&std::fs::read(path)?)?;
+    let lists: BTreeMap<String, Vec<Entry>> = serde_json::from_str(&read_text(path)?)?;
     let mut out = String::from("[");
     for (position, entry) in lists.values().flatten().enumerate() {
         let separator = if position == 0 { "" } else { ", " };
@@ -47,6 +49,6 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
 
 /// A file of AS numbers, as `bgpq4 -j -t` writes it, as a list in TOML.
 pub(crate) fn read_asns(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
-    let lists: BTreeMap<String, Vec<u32>> = serde_json::from_slice(&std::fs::read(path)?)?;
+    let lists: BTreeMap<String, Vec<u32>> = serde_json::from_str(&read_text(path)?)?;
     Ok(format!("{:?}", Vec::from_iter(lists.values().flatten())))
 }

@@ -53,7 +53,7 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
     if std::fs::metadata(path)?.permissions().mode() & 0o007 != 0 {
         return Err("every user of this machine has access to it".into());
     }
-    let text = std::fs::read_to_string(path)?;
+    let text = crate::read_text(path)?;
     Ok(toml::Value::from(text.lines().next().unwrap_or_default()).to_string())
 }
 

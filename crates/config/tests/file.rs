@@ -561,6 +561,13 @@ fn a_password_can_live_in_a_file_that_others_cannot_read() {
     let group = &config.peers().next().unwrap().1.group;
     assert_eq!(group.password.as_ref().unwrap().as_bytes(), b"se\"same");
     assert!(!config.public_text().contains("same"));
+
+    // As Windows saves it.
+    write(&key, "\u{feff}se\"same\r\n").unwrap();
+    assert_eq!(Config::load(&file).unwrap().text(), config.text());
+    write(&key, b"\xff\xfes\0").unwrap();
+    let refusal = Config::load(&file).unwrap_err().to_string();
+    assert!(refusal.contains("save it as UTF-8"), "{refusal}");
 }
 
 #[test]

@@ -46,8 +46,7 @@ enum Vendor {
 
 pub(super) fn import(asked: Import) -> anyhow::Result<()> {
     let name = asked.file.display();
-    let text =
-        std::fs::read_to_string(&asked.file).with_context(|| format!("cannot read {name}"))?;
+    let text = config::read_text(&asked.file).with_context(|| format!("cannot read {name}"))?;
     ensure!(
         text.contains('\n') || !text.contains('\r'),
         "the lines of {name} end in a carriage return alone; save it with Unix or Windows line ends"
@@ -208,8 +207,8 @@ fn peer(asked: &Compare, reflector: IpAddr, asn: u32) -> anyhow::Result<Session>
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
     if let Some(file) = &asked.password_file {
-        let text = std::fs::read_to_string(file)
-            .with_context(|| format!("cannot read {}", file.display()))?;
+        let text =
+            config::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
         sys::sign_with_md5(
             &socket,
             reflector,
