@@ -136,6 +136,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | --- | --- |
 | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
 | Does release 0.2 keep its promises? | [last-check-of-0.2](last-check-of-0.2.md), [cases-of-0.2](cases-of-0.2.md) |
+| Do the operator's tools and the installation do what was asked? | [operators-check](operators-check.md) |
 | Can a newcomer follow the manual? | [reading-the-manual](reading-the-manual.md) |
 | Which suspected faults were tried? | [doubts](doubts.md) |
 | Why do the simulator and the lab share a reference? | [one-reference](one-reference.md) |
