@@ -486,7 +486,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 481 | [disks of formats 1 and 3 are called corrupt](bugs/bug-481-old-disks-are-called-corrupt.md) | mended |
 | 482 | [flaps that follow each other are each sent in full](merging-floods.md) | mended |
 | 530 | [a peer that was down had no metric, and one flapper filled `events`](bugs/bug-530-down-peers-are-invisible.md) | mended |
-| 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | open in part |
+| 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | mended, with a setting |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | open |
 | 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | mended |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | mended |

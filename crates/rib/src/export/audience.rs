@@ -79,6 +79,19 @@ impl Readers {
         })
     }
 
+    /// The peers that are in both, if there are any.
+    pub(super) fn of_both(one: Audience, other: Audience) -> Option<Readers> {
+        match other {
+            Audience::AllBut(source) => {
+                let left_out = (source != 0).then_some(Audience::Only(source));
+                Readers::difference([Some(one), None], [left_out, None])
+            }
+            Audience::Only(peer) => {
+                Readers::difference([Some(other), None], [None; 2]).filter(|_| one.includes(peer))
+            }
+        }
+    }
+
     pub(super) fn exceptions(self) -> impl Iterator<Item = Source> {
         self.exceptions.into_iter().take_while(|&it| it != 0)
     }

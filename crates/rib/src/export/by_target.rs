@@ -282,6 +282,10 @@ impl Chosen<'_> {
     pub(super) fn needless(&self) -> usize {
         self.0.iter().map(|it| it.1.needless).sum()
     }
+
+    pub(super) fn lacks_block(&self) -> bool {
+        self.0.iter().any(|it| it.1.lacks_block)
+    }
 }
 
 /// The widest filter that passes none of the sets whose bits are given.

@@ -270,6 +270,7 @@ impl Pull<'_> {
         self.tally.sent_bytes += sent;
         self.tally.pinned_bytes += pinned;
         self.tally.needless_routes += chosen.needless();
+        self.tally.lacks_block |= self.tally.needless_routes > 0 && chosen.lacks_block();
         self.tally.has_stepped = true;
         true
     }

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use super::{
     audience::{Audience, Audiences, Readers, Source},
     chunk::Chunk,
-    draft::{Draft, FormNumber, NO_FORM},
+    draft::{Draft, FormNumber, NO_FORM, WITHDRAWN_FIRST},
     parcel::Part,
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
     update_group::UpdateGroup,
@@ -285,7 +285,12 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.draft.unsendable += too_long.saturating_sub(was_too_long);
         let lines = self.draft.len();
         self.compare(key, old, new);
-        self.draft.needless += usize::from(!is_known && self.draft.len() > lines);
+        let is_guess = !is_known && self.draft.len() > lines;
+        self.draft.needless += usize::from(is_guess);
+        if after.withdraws_first() && self.terms.sending != Sending::Lacking {
+            self.draft.lacks_block |= is_guess;
+            self.withdraw_replaced_blocks(key, old, new);
+        }
         self.precedent.is_repeatable &= is_known && too_long + was_too_long == 0;
         Ok(())
     }
@@ -446,6 +451,29 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                     Readers::difference(audiences(old, goes_alike), audiences(new, has_id))
             {
                 self.note(readers, key, held.withdrawal::<F>(key));
+            }
+        }
+    }
+
+    /// These go ahead of the announcements. Otherwise a peer that follows RFC 4761 would lose the new route.
+    #[cold]
+    fn withdraw_replaced_blocks(
+        &mut self,
+        key: &F::Key,
+        old: &[Offer<F::Payload>],
+        new: &[Offer<F::Payload>],
+    ) {
+        for held in old {
+            let withdrawal = Offer {
+                form: WITHDRAWN_FIRST,
+                ..held.withdrawal::<F>(key)
+            };
+            for offer in new.iter().filter(|it| it.path_id == held.path_id) {
+                if F::in_withdrawal(key, offer.payload) != withdrawal.payload
+                    && let Some(readers) = Readers::of_both(held.audience, offer.audience)
+                {
+                    self.note(readers, key, withdrawal);
+                }
             }
         }
     }

@@ -9,6 +9,7 @@
 //! Most peers take the two in the middle as one slice. The source of a path skips some sections of
 //! those, and takes some of the others. A peer is sent the announcements of all parts before any
 //! withdrawal, so a route that changes its path id, or its RD within one home, leaves no gap (I8).
+//! Only `vpls_withdraw_first` puts withdrawals at the head of the announcements.
 
 use std::{net::IpAddr, ops::Range, sync::Arc};
 
@@ -36,6 +37,8 @@ pub(super) struct Part {
     pub(super) unsendable: usize,
     /// The routes that are sent without knowing whether the peer needs them.
     pub(super) needless: usize,
+    /// The peers of one of those need its old label block withdrawn, and that is not known.
+    pub(super) lacks_block: bool,
 }
 
 impl Parcel {
@@ -76,6 +79,10 @@ impl Parcel {
             out.push(make_chunk(copy.into()).into());
         }
         taken
+    }
+
+    pub(super) fn lacks_block(&self) -> bool {
+        self.0.iter().any(|part| part.lacks_block)
     }
 
     pub(super) fn needless(&self) -> usize {

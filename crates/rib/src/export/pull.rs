@@ -93,6 +93,7 @@ pub(super) struct Tally {
     pub(super) has_backlog: bool,
     pub(super) oldest_followed: Option<LogIndex>,
     pub(super) needless_routes: usize,
+    pub(super) lacks_block: bool,
 }
 
 impl Tally {
@@ -516,7 +517,9 @@ impl Pull<'_> {
                     None => parcel.cut_for(peer, |it| meter.chunk(it), self.out),
                     Some(uncut) => uncut.add(parcel),
                 };
-                (bytes, parcel.needless())
+                let needless = parcel.needless();
+                self.tally.lacks_block |= needless > 0 && parcel.lacks_block();
+                (bytes, needless)
             }
             (Verdict::Choose(all), Some(it)) => {
                 return self.send_chosen(all, Some(&it.after), (&[Span::ALL], LogIndex(0)));

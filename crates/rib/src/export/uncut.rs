@@ -65,6 +65,7 @@ impl Uncut {
                 exceptions: layout.exceptions,
                 unsendable: 0,
                 needless: 0,
+                lacks_block: false,
             })
         };
         let parcel = |parts: Vec<_>| Parcel(parts.into_iter().zip(&mut chunks).map(part).collect());

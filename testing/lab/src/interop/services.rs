@@ -102,13 +102,20 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
         sends_memberships: true,
         ..group.clone()
     };
-    let groups = vec![group, changing];
+    let relays = Group {
+        name: "relays".into(),
+        keys: "vpls_withdraw_first = true\n".into(),
+        ..group.clone()
+    };
+    let groups = vec![group, changing, relays];
     let peer = |(number, software)| Peer {
         address: address(number).into(),
         asn: REFLECTOR_AS,
-        group: groups[usize::from(software == Software::Changing)]
-            .name
-            .clone(),
+        group: String::from(match software {
+            Software::Changing => "changing",
+            Software::Relay => "relays",
+            _ => "edges",
+        }),
     };
     let rig = Rig::start(Plan {
         target: args.target.playing(Speaker {

@@ -56,13 +56,14 @@ fn vpls_peer(number: u8) -> Peer {
 enum Sent {
     Announce(Vec<u8>),
     Withdraw(Vec<u8>),
+    Cease,
 }
 
 /// The payloads that a peer is sent. They are cut from the bytes, as the decoder drops that of a withdrawal.
 fn sent(bench: &mut Bench, peer: &mut Peer) -> Vec<Sent> {
     let groups = bench.rules.groups(peer.address, &peer.dialect).unwrap();
     let mut out = Vec::new();
-    let is_done = (0..10_000).any(|_| {
+    let last = (0..10_000).find_map(|_| {
         bench.exporter.begin_step();
         while bench.exporter.work(&bench.table) {}
         bench.exporter.expect(&groups, &peer.holds);
@@ -74,9 +75,9 @@ fn sent(bench: &mut Bench, peer: &mut Peer) -> Vec<Sent> {
         let (table, rules) = (&bench.table, &bench.rules);
         let pulled =
             (bench.exporter).pull(table, rules, to, &mut peer.holds, Pace::AT_ONCE, &mut out);
-        matches!(pulled, Pulled::UpToDate)
+        matches!(pulled, Pulled::UpToDate | Pulled::Unknown).then_some(pulled)
     });
-    assert!(is_done, "it never comes to rest");
+    assert!(last.is_some(), "it never comes to rest");
     let bytes = Vec::from_iter(out.iter().flat_map(|it| it.bytes().to_vec()));
     let (mut rest, mut all) = (&bytes[..], Vec::new());
     while !rest.is_empty() {
@@ -94,6 +95,7 @@ fn sent(bench: &mut Bench, peer: &mut Peer) -> Vec<Sent> {
             (_, value) => all.push(Sent::Announce(value[9 + 14..].to_vec())),
         }
     }
+    all.extend((last == Some(Pulled::Unknown)).then_some(Sent::Cease));
     all
 }
 
@@ -141,16 +143,76 @@ fn the_source_of_a_new_block_loses_the_one_that_it_held() {
     assert_eq!(sent(&mut bench, &mut other), []);
 }
 
+/// Peers with odd numbers have the setting, and the others do not.
+fn bench_of_both_kinds() -> Bench {
+    Bench::new(config("", &["", "vpls_withdraw_first = true"].repeat(3)))
+}
+
+fn replacement(old: [u8; 5], new: [u8; 5]) -> [Sent; 2] {
+    [Sent::Withdraw(old.into()), Sent::Announce(new.into())]
+}
+
 #[test]
-#[should_panic = "bug 524"]
-fn bug_524_a_peer_whose_old_routes_are_forgotten_is_told_the_block_too() {
-    let (mut bench, mut peer) = (Bench::loaded(0), vpls_peer(1));
-    announce(&mut bench, SOURCE, &FIRST);
-    sent(&mut bench, &mut peer);
-    withdraw(&mut bench);
-    bench.table.limit_history(0, usize::MAX / 4);
-    bench.tidy(&[&peer]);
-    let all = sent(&mut bench, &mut peer);
-    assert!(matches!(all[..], [Sent::Withdraw(_)]), "{all:?}");
-    assert_eq!(all, [Sent::Withdraw(FIRST.into())], "bug 524");
+fn bug_524_only_a_group_that_asks_has_a_replaced_block_withdrawn_first() {
+    let (mut bench, mut asks, mut other) = (bench_of_both_kinds(), vpls_peer(1), vpls_peer(2));
+    let with_state = [&FIRST[..], &[1, 0, 8, 0x80]].concat();
+    for payload in [&FIRST[..], &with_state] {
+        announce(&mut bench, SOURCE, payload);
+        for peer in [&mut asks, &mut other] {
+            assert_eq!(sent(&mut bench, peer), [Sent::Announce(payload.into())]);
+        }
+    }
+    announce(&mut bench, SOURCE, &SECOND);
+    assert_eq!(sent(&mut bench, &mut asks), replacement(FIRST, SECOND));
+    assert_eq!(
+        sent(&mut bench, &mut other),
+        [Sent::Announce(SECOND.into())]
+    );
+}
+
+#[test]
+fn each_peer_has_the_block_withdrawn_first_that_it_holds_itself() {
+    const THIRD: [u8; 5] = [0, 8, 4, 0x22, 0x21];
+    let mut bench = bench_of_both_kinds();
+    let [mut first, mut second, mut other] = [1, 3, 5].map(vpls_peer);
+    announce(&mut bench, 1, &FIRST);
+    sent(&mut bench, &mut first);
+    announce(&mut bench, 3, &SECOND);
+    for (peer, block) in [
+        (&mut first, SECOND),
+        (&mut second, FIRST),
+        (&mut other, SECOND),
+    ] {
+        assert_eq!(sent(&mut bench, peer), [Sent::Announce(block.into())]);
+    }
+    announce(&mut bench, SOURCE, &THIRD);
+    for (peer, block) in [
+        (&mut first, SECOND),
+        (&mut second, FIRST),
+        (&mut other, SECOND),
+    ] {
+        assert_eq!(sent(&mut bench, peer), replacement(block, THIRD));
+    }
+}
+
+#[test]
+fn bug_524_a_peer_that_needs_a_forgotten_block_is_closed_and_no_other() {
+    for is_replaced in [false, true] {
+        let (mut bench, mut asks, mut other) = (bench_of_both_kinds(), vpls_peer(1), vpls_peer(2));
+        announce(&mut bench, SOURCE, &FIRST);
+        for peer in [&mut asks, &mut other] {
+            sent(&mut bench, peer);
+        }
+        let due = if is_replaced {
+            announce(&mut bench, SOURCE, &SECOND);
+            Sent::Announce(SECOND.into())
+        } else {
+            withdraw(&mut bench);
+            Sent::Withdraw(vec![0; 5])
+        };
+        bench.table.limit_history(0, usize::MAX / 4);
+        bench.tidy(&[&asks, &other]);
+        assert_eq!(sent(&mut bench, &mut asks), [Sent::Cease]);
+        assert_eq!(sent(&mut bench, &mut other), [due]);
+    }
 }
