@@ -539,6 +539,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
 | 802 | [`doctor` on a silent cluster claimed the speaking one's address](bugs/bug-802-doctor-on-a-silent-cluster.md) | mended |
+| 810 | [a restore believed an outdated file](bugs/bug-810-restore-believes-an-outdated-file.md) | mended |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 

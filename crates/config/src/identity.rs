@@ -34,6 +34,12 @@ pub fn with_identity(text: &str, id: ClusterId, is_standalone: bool) -> Result<S
     })
 }
 
+/// The id in a file, which need not be a valid configuration.
+pub fn identity_of(text: &str) -> Option<ClusterId> {
+    let document: DocumentMut = text.parse().ok()?;
+    ClusterId::parse(document.get("cluster")?.get("id")?.as_str()?)
+}
+
 /// A configuration with the `[cluster]` and the nodes of another. None unless both are valid TOML.
 pub fn with_cluster_of(text: &str, other: &str) -> Option<String> {
     let (mut document, other): (DocumentMut, DocumentMut) =

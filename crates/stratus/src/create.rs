@@ -13,9 +13,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use cluster::{ClusterId, DiskFile};
-use config::Config;
+use config::{Config, NodeAddresses};
 use control::addresses::moved_since;
-use control::history::begin_history;
+use control::history::{begin_history, former_nodes};
 use control::recovery::carry_on;
 use serde::Serialize;
 
@@ -144,6 +144,7 @@ fn successor(
     let is_backup = own.is_none() || source.canonicalize().ok() != own;
     let mut moved = moved_since(&old.settings().text, file);
     moved.retain(|it| is_backup && !without.contains(&it.name));
+    refuse_outdated(file, &moved, &old)?;
     let (mut settings, version) = carry_on(
         old.settings(),
         old.version(),
@@ -170,6 +171,26 @@ fn successor(
     }
     let first = old.successor(id, begin_history(settings, rand::random()), version);
     Ok((first, moved.into_iter().map(|it| it.name).collect()))
+}
+
+/// A file that gives a node an address which it had left by the time of the `backup` is the older of the
+/// two. A hand-over can return to such an address, but it gives the file another id.
+fn refuse_outdated(file: &str, moved: &[NodeAddresses], backup: &DiskFile) -> anyhow::Result<()> {
+    let is_same_cluster = backup
+        .cluster()
+        .is_some_and(|it| config::identity_of(file) == Some(it));
+    let former = former_nodes(backup.settings());
+    for (name, saved) in config::nodes_of(&backup.settings().text).unwrap_or_default() {
+        let Some(&NodeAddresses { address, .. }) = moved.iter().find(|it| it.name == name) else {
+            continue;
+        };
+        ensure!(
+            !is_same_cluster || address == saved || !former.contains(&(name.clone(), address)),
+            "the file has {name} at {address}, but the backup shows that it has since moved to \
+             {saved}; correct the file, or if {name} has moved back, delete the file's `id`"
+        );
+    }
+    Ok(())
 }
 
 /// The file may be a link, and may hold passwords, so its place, owner and mode stay.
@@ -266,6 +287,45 @@ mod tests {
             let saved = DataDir::peek(&order.data_dir).unwrap();
             let nodes = config::nodes_of(&saved.settings().text).unwrap();
             assert!(nodes.iter().map(|it| it.1.port()).eq([1, port]));
+        }
+    }
+
+    /// Bug 810.
+    #[test]
+    fn a_restore_refuses_a_file_from_before_a_node_moved() {
+        let folder = tempfile::tempdir().unwrap();
+        let backup = folder.path().join("backup");
+        let restore = |port| Order {
+            from: Some(backup.clone()),
+            ..order(folder.path(), [1, port, 1])
+        };
+        let back_up = || fs::copy(disk::state_in(&folder.path().join("data")), &backup).unwrap();
+        create(&order(folder.path(), [1; 3])).unwrap();
+        back_up();
+        let id = ClusterId::parse(&create(&restore(2)).unwrap().id);
+        back_up();
+        for (port, id, is_refused) in [
+            (1, id, true),
+            (3, id, false),
+            (1, Some(ClusterId(7)), false),
+            (1, None, false),
+        ] {
+            let order = Order {
+                discards_newer: true,
+                ..restore(port)
+            };
+            if let Some(id) = id {
+                let text = fs::read_to_string(&order.file).unwrap();
+                fs::write(
+                    &order.file,
+                    config::with_identity(&text, id, false).unwrap(),
+                )
+                .unwrap();
+            }
+            match is_refused {
+                true => assert!(error(&order).contains("has since moved to 127.0.0.2:2")),
+                false => assert_eq!(create(&order).unwrap().readdressed, ["n1"]),
+            }
         }
     }
 
