@@ -226,6 +226,20 @@ fn may_stall_by_chance(evidence: &Evidence, id: NodeId, length: Duration, timing
     quality::others_loss(evidence, id, timing) > least
 }
 
+/// Whether a node is blamed for just one link, whose stall the loss that all share may explain.
+pub(super) fn is_one_chance_stall(
+    evidence: &Evidence,
+    id: NodeId,
+    own: &[LinkEvidence],
+    timing: Timing,
+) -> bool {
+    let mut lasting = own.iter().filter(|it| is_lasting(evidence, it, timing));
+    let ends = BTreeSet::from_iter(lasting.clone().filter_map(|it| it.other_end(id)));
+    ends.len() == 1
+        && lasting.all(|it| matches!(it.fault, LinkFault::Stalled | LinkFault::Late))
+        && quality::others_loss(evidence, id, timing) > STALLS_ONE
+}
+
 /// Whether the ends of a link could not work together, whether or not they are in service.
 fn keeps_apart(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
     !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)

@@ -189,10 +189,14 @@ fn find_the_sick(
             let overdue = links::overdue(evidence, it, id, are_most_links_flaky, timing)?;
             overdue.checked_sub(RECENT * u32::from(is_excused(it)))
         });
+        let overdue = overdue.max();
+        // All that are proven go with the first, which would cut short the wait for a chance stall to end.
+        let may_recover =
+            overdue.is_none() && links::is_one_chance_stall(evidence, id, &own, timing);
         let sickness = Sickness {
             fault: Fault::BadLinks,
-            overdue: overdue.max(),
-            is_proven: is_proven(&own),
+            overdue,
+            is_proven: is_proven(&own) && !may_recover,
             is_outvoted: majority.as_ref().is_some_and(|it| !it.contains(&id)),
         };
         let is_lasting = own.iter().any(|it| links::is_lasting(evidence, it, timing));
