@@ -532,7 +532,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 715 | [clients behind a narrow link kept all floods stopped](bugs/bug-715-narrow-links-stop-floods.md) | mended |
 | 730 | [a flood on starved nodes can end bystanders' sessions](bugs/bug-730-flood-on-starved-nodes.md) | open |
 | 740 | [a stop on a cut-off node reset clients that had just read on](bugs/bug-740-stop-resets-a-client-that-reads-on.md) | mended |
-| 741 | [a node that is suspended for one cut loses its sessions to further cuts](bugs/bug-741-suspension-in-a-chain-of-cuts.md) | **open** |
+| 741 | [a node that is suspended for one cut loses its sessions to further cuts](bugs/bug-741-suspension-in-a-chain-of-cuts.md) | mended |
 | 742 | [stalled clients were closed on a budget that carried them in 0.1](bugs/bug-742-stalled-clients-take-more-memory.md) | mended |
 | 743 | [200 peers behind a long import policy wait over 10 s for their ACKs](bugs/bug-743-refused-noise-closes-windows.md) | **open** |
 | 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |

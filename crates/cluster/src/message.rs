@@ -71,6 +71,9 @@ pub(crate) enum Message {
     ReadIndex(ReadIndex),
     /// From one follower to another: "I hold the log of this term's leader up to here."
     Holds(Position),
+    /// To each of [`Heartbeat::suspects`].
+    Ping,
+    Pong,
 }
 
 /// The answer to a [`Message::Poll`].
@@ -117,6 +120,8 @@ pub(crate) struct Heartbeat {
     pub(crate) is_busy: bool,
     /// The version of the leader's map, unless some node in it may be about to lose its role.
     pub(crate) trusted_map: Option<MapVersion>,
+    /// The nodes whose answers are overdue. The follower pings them, as only their links to the leader may have failed.
+    pub(crate) suspects: Vec<Incarnation>,
 }
 
 /// The answer to a [`Heartbeat`]: evidence for the failure detector, and the request for the next lease.
@@ -177,6 +182,8 @@ impl Message {
             | Message::Ack(_)
             | Message::Poll(_)
             | Message::ReadIndex(_)
+            | Message::Ping
+            | Message::Pong
             | Message::PreVote
             | Message::PreVoteReply(_)
             | Message::Nominate { .. } => Lane::Heartbeat,
@@ -184,9 +191,12 @@ impl Message {
         }
     }
 
-    /// Any reader of the API can cause these at any rate, so they must not count in a link's loss.
+    /// Readers of the API and silent nodes cause bursts of these, which must not count in a link's loss.
     pub(crate) fn is_metered(&self) -> bool {
-        !matches!(self, Message::Poll(_) | Message::ReadIndex(_))
+        !matches!(
+            self,
+            Message::Poll(_) | Message::ReadIndex(_) | Message::Ping | Message::Pong
+        )
     }
 
     /// The configuration, in the messages that carry a whole one.

@@ -5,12 +5,25 @@ use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, NodeId};
 
+use crate::health::Role;
 use crate::local::Local;
 use crate::message::Ack;
 use crate::safety::lease::Grant;
 use crate::safety::log::Log;
 use crate::safety::state::State;
 use crate::timing::clock::Moment;
+
+/// What the other nodes make of a follower's silence. Its next answer ends that.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Suspicion {
+    None,
+    /// They have been told to ping it in every heartbeat since this uptime.
+    Pinged(Duration),
+    /// One of them has heard it long after it fell silent here, so a link is at fault.
+    Refuted,
+    /// It fell silent as the last leader, or with it, and a majority has voted since.
+    Confirmed,
+}
 
 pub(super) struct Follower {
     pub(super) incarnation: Incarnation,
@@ -20,6 +33,7 @@ pub(super) struct Follower {
     /// Its recent scheduling delay, however long.
     pub(super) delay: Duration,
     pub(super) ack: Option<Ack>,
+    pub(super) suspicion: Suspicion,
     /// When its worker was last seen to get further in the log.
     pub(super) advanced: Moment,
     matched: LogIndex,
@@ -52,6 +66,7 @@ impl Followers {
                 watched_since: local.clock.uptime() + local.meters.round_trip(node),
                 delay: Duration::ZERO,
                 ack: None,
+                suspicion: Suspicion::None,
                 advanced: now,
                 matched: LogIndex(0),
                 matched_at: now,
@@ -67,6 +82,58 @@ impl Followers {
         }
     }
 
+    pub(super) fn suspect(&mut self, node: NodeId, suspicion: Suspicion) {
+        self.all
+            .entry(node)
+            .and_modify(|it| it.suspicion = suspicion);
+    }
+
+    /// The followers that all nodes are to ping now.
+    pub(super) fn name_suspects(&mut self, state: &State, local: &Local) -> Vec<Incarnation> {
+        let mut suspects = Vec::new();
+        let could_be_suspended = |node| state.map.role(node) == Role::Full && node != local.node;
+        for (&node, follower) in &mut self.all {
+            let is_overdue = local.now().since(follower.heard) >= local.clock.timing().ping_after();
+            follower.suspicion = match follower.suspicion {
+                _ if !could_be_suspended(node) => Suspicion::None,
+                Suspicion::None if is_overdue => Suspicion::Pinged(local.clock.uptime()),
+                unchanged => unchanged,
+            };
+            if let Suspicion::Pinged(_) = follower.suspicion {
+                suspects.push(follower.incarnation);
+            }
+        }
+        suspects
+    }
+
+    /// When the next answer becomes overdue, of those that were not at the moment `after`.
+    pub(super) fn next_overdue(&self, after: Moment, local: &Local) -> Option<Moment> {
+        let others = self.iter().filter(|it| it.0 != local.node);
+        let overdue = others.map(|(_, it)| it.heard + local.clock.timing().ping_after());
+        overdue.filter(|&at| at > after).min()
+    }
+
+    /// For how long a majority could have had a node's answers to its pings. A node that is in any
+    /// connected majority is heard by one of these.
+    pub(super) fn pinged_for(&self, node: NodeId, state: &State) -> Duration {
+        let since = match self.get(node).map(|it| it.suspicion) {
+            Some(Suspicion::Pinged(since)) => since,
+            Some(Suspicion::Confirmed) => return Duration::MAX,
+            _ => return Duration::ZERO,
+        };
+        let waited = |witness| {
+            let ack = self.ack(witness)?;
+            let link = ack.links.iter().find(|it| it.0 == node);
+            (ack.echo).checked_sub(since + link.map_or(Duration::ZERO, |it| it.1.round_trip()))
+        };
+        let is_of_a_majority = |&span: &Duration| {
+            (state.roster)
+                .has_quorum(|it, voter| state.is_current(it, voter) && waited(it) >= Some(span))
+        };
+        let spans = self.all.keys().filter_map(|&it| waited(it));
+        spans.filter(is_of_a_majority).max().unwrap_or_default()
+    }
+
     pub(super) fn handle_ack(
         &mut self,
         node: NodeId,
@@ -76,6 +143,15 @@ impl Followers {
         local: &Local,
     ) {
         let now = local.now();
+        for (heard, age) in &ack.hears {
+            // What a dead node has left in the queues may be read a little later.
+            if let Some(suspect) = self.all.get_mut(heard)
+                && let Suspicion::Pinged(since) = suspect.suspicion
+                && ack.echo.saturating_sub(*age) >= since + local.clock.timing().suspect_after()
+            {
+                suspect.suspicion = Suspicion::Refuted;
+            }
+        }
         let Some(follower) = self.all.get_mut(&node).filter(|it| it.incarnation == from) else {
             return;
         };
@@ -83,6 +159,7 @@ impl Followers {
             follower.advanced = now;
         }
         (follower.heard, follower.delay, follower.ack) = (now, ack.delay, Some(ack));
+        follower.suspicion = Suspicion::None;
         let matched = log.matched(from);
         let is_on_its_way = local.pipes.is_backlogged(node);
         if matched != follower.matched || matched.0 == log.last().index || is_on_its_way {

@@ -110,14 +110,6 @@ impl Election {
         self.was_busy
     }
 
-    /// Whether the leader may just have lost its link to this node.
-    pub(crate) fn misses_leader(&self, local: &Local) -> bool {
-        let silence = local.now().since(self.quiet_since);
-        self.is_busy
-            && self.leader.is_some_and(|it| it.0 != local.node)
-            && local.clock.timing().greets_often().contains(&silence)
-    }
-
     pub(crate) fn resigned(&self) -> Option<NodeId> {
         self.resigned
     }
@@ -226,11 +218,11 @@ impl Election {
         let (now, timing) = (local.now(), local.clock.timing());
         if !self.is_lost(local, Duration::ZERO) && !self.holds_up_the_log(local, Duration::ZERO) {
             self.pre_vote = None;
-            let due = [timing.greets_often().start, timing.suspect_after()];
-            let mut due = due.into_iter().map(|it| self.quiet_since + it);
-            return due
-                .find(|&at| at > now)
-                .unwrap_or(now + timing.pre_vote_retry());
+            let due = self.quiet_since + timing.suspect_after();
+            return match due > now {
+                true => due,
+                false => now + timing.pre_vote_retry(),
+            };
         }
         let is_linked = |node| {
             local.neighbours.fault(node, timing, now).is_none() && local.deaf_for(node).is_none()

@@ -112,13 +112,13 @@ impl Timing {
         (self.heartbeat() * 12 / 5).max(self.dead_after() * 3 / 10)
     }
 
-    /// The silences of its leader in which a follower greets all nodes as often as heartbeats come. They
-    /// begin in time for the others to vouch for it, and last until a cut link has had its remedy.
-    pub(crate) fn greets_often(self) -> std::ops::Range<Duration> {
-        self.heartbeat() * 3 / 2..self.dead_after() * 8
+    /// The silence after which the leader has all nodes ping a follower. It is short, so that between
+    /// sites the two round trips to their reports end about when a suspension is due.
+    pub(crate) fn ping_after(self) -> Duration {
+        self.heartbeat() * 5 / 4
     }
 
-    /// How often a suspect is asked until then, so that a few lost datagrams suspend nobody.
+    /// How often a suspect is asked before its suspension, so that a few lost datagrams suspend nobody.
     pub(crate) fn heartbeat_retry(self) -> Duration {
         self.heartbeat() * 3 / 20
     }
@@ -161,6 +161,7 @@ mod tests {
                 let rising = [
                     timing.pre_vote_retry(),
                     timing.heartbeat(),
+                    timing.ping_after(),
                     timing.suspect_after(),
                     timing.stall_after().min(timing.hello()),
                     timing.stall_after().max(timing.hello()),

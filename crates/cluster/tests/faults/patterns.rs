@@ -127,6 +127,41 @@ fn a_chain_of_cuts_leaves_the_connected_majority_in_service() {
     expect_service(&mut world, &steps, &[a, b, c], 1500).unwrap();
 }
 
+/// Bug 741. The same cuts come in any order within 0.2 s, and each in one direction first.
+#[test]
+fn a_chain_of_cuts_suspends_no_node_of_that_majority() {
+    let try_chain = |seed| {
+        let (mut world, mut rng) = (World::running(5, seed), StdRng::seed_from_u64(seed));
+        world.run(ms(rng.random_range(2500..2600)));
+        let (leader, [a, other, b, c]) = (world.leader(), world.followers().try_into().unwrap());
+        let mut links = [(other, b), (leader, b), (other, c), (a, leader)];
+        links.shuffle(&mut rng);
+        for link in links {
+            let mut ways = [link, (link.1, link.0)];
+            ways.shuffle(&mut rng);
+            for (from, to) in ways {
+                world.cut(from, to);
+                world.run(ms(rng.random_range(15..=28)));
+            }
+        }
+        let served = expect_service(
+            &mut world,
+            &links.map(|it| (Loss::All, it, 0)),
+            &[a, b, c],
+            1500,
+        );
+        (served.is_err() || world.checker.suspensions > 0).then(|| {
+            format!(
+                "seed {seed}: {} suspended, {served:?}",
+                world.checker.suspensions
+            )
+        })
+    };
+    let seeds = std::env::var("PATTERNS").map_or(16, |it| it.parse().unwrap());
+    let failed = Vec::from_iter((0..seeds).filter_map(try_chain));
+    assert!(failed.is_empty(), "{}", failed.join("\n"));
+}
+
 /// Each side has all copies of some slots, and is a majority with the node between them.
 #[test]
 fn last_copies_on_both_sides_of_a_cut_are_served_in_turn() {

@@ -104,6 +104,36 @@ fn a_node_that_only_loses_its_link_to_the_leader_is_not_suspended() {
     }
 }
 
+/// Bug 741. The node itself misses no heartbeat, or was never told that decisions flow.
+#[test]
+fn nor_is_one_whose_answers_are_lost_or_that_was_cut_off_before_a_burst() {
+    for seed in 0..8 {
+        let mut world = in_zones_apart(5, seed, [0, 20][seed as usize / 4]);
+        let (loss, load) = [(Loss::OneWay, Some(64)), (Loss::All, None)][seed as usize % 2];
+        world.load = load;
+        world.run(ms(2500));
+        let link = (world.followers()[seed as usize % 4], world.leader());
+        lose(&mut world, loss, link);
+        world.run(ms(60));
+        world.load = Some(64);
+        world.run(ms(2000));
+        assert_eq!(world.checker.suspensions, 0, "seed {seed}");
+    }
+}
+
+/// Bug 741.
+#[test]
+fn nor_is_one_that_pauses_while_its_cut_link_awaits_a_remedy() {
+    let mut world = World::running(5, 1);
+    world.run(ms(2500));
+    let link = (world.followers()[0], world.leader());
+    lose(&mut world, Loss::All, link);
+    world.run(ms(120));
+    pause(&mut world, link.0, ms(60));
+    world.run(ms(2000));
+    assert_eq!(world.checker.suspensions, 0);
+}
+
 /// Bug 675. Credit is taken back between the spikes, so each of them overfills every link for a moment.
 #[test]
 fn spikes_on_a_fast_nic_do_not_make_anybody_wait_for_a_dead_node() {

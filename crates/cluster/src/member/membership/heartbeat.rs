@@ -39,6 +39,9 @@ impl Membership {
             if heartbeat.wants_probes {
                 self.probe_all_links(local);
             }
+            for &suspect in &heartbeat.suspects {
+                local.send(suspect, Message::Ping, &[]);
+            }
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
@@ -86,10 +89,6 @@ impl Membership {
             has_heard_all: self.has_heard_all(local),
             hears: self.hears(local),
         }
-    }
-
-    pub(crate) fn misses_leader(&self, local: &Local) -> bool {
-        self.election.misses_leader(local)
     }
 
     pub(crate) fn note_traffic(&mut self, from: NodeId, at: Instant) {

@@ -64,6 +64,9 @@ pub(crate) struct NodeEvidence {
     pub(crate) silence: Duration,
     /// The nodes that it had just heard from, in any way, when it last did, and how long before.
     pub(crate) hears: Vec<(NodeId, Duration)>,
+    /// For how long a majority has been waiting for its answers to pings, beyond their round trips.
+    /// Zero once it is known to be alive.
+    pub(crate) pinged_for: Duration,
     /// The scheduling delay that it last reported.
     pub(crate) delay: Duration,
     pub(crate) worker: Worker,

@@ -45,7 +45,10 @@ pub(super) fn judge(evidence: &Evidence, timing: Timing, verdict: &mut Verdict) 
         // One lost datagram is no cause for haste while the leader gets its other messages.
         let is_quiet = (evidence.nodes.get(&evidence.leader).and_then(last_heard))
             .is_none_or(|it| it >= timing.heartbeat() * 3 / 4);
-        match !is_heard && node.silence >= patience(evidence, id, timing) {
+        // A suspended node is no whole copy, so further cuts could leave its sessions without one.
+        let is_missed =
+            !is_heard && node.pinged_for >= (timing.heartbeat_retry() * 2).max(evidence.excuse(id));
+        match is_missed && node.silence >= patience(evidence, id, timing) {
             true => verdict
                 .remedies
                 .push(Remedy::Limit(id, Fault::Unresponsive)),

@@ -32,6 +32,7 @@ pub(super) fn of(count: u64) -> Evidence {
         contact: Contact::Open,
         silence: ms(0),
         hears: Vec::new(),
+        pinged_for: ms(LONG),
         delay: ms(0),
         worker: Worker::Running,
         paths: [(Up, ms(LONG)), (Unused, ms(LONG))],
@@ -307,6 +308,7 @@ fn a_stall_beside_shared_loss() {
     check(vec![
         ("it may be chance", stall(5, 1319), &[]),
         ("not for so long", stall(5, 1320), &[TakeOut(B, BadLinks)]),
+        ("another node's removal does not hasten it", stall(5, 300).bad(&[A, B, C, D], &[E], LinkFault::Stalled, 320), &[TakeOut(E, BadLinks)]),
         ("the loss makes all links flaky", flaky(stall(5, 1320)), &[TakeOut(B, BadLinks)]),
         ("something else does", flaky(stall(0, 2319)), &[]),
         ("or an outage did", after_outage(flaky(stall(5, 3319))), &[]),
@@ -552,6 +554,7 @@ fn stalls() {
         ("a pause is no excuse", busy(5).delayed(&[B], 400).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
         ("starved like another", busy(5).delayed(&[B, C], 30).unheard(&[B], 119), &[]),
         ("another node hears it", busy(5).unheard(&[B], 100).each(&[D], |it| it.hears = vec![(B, ms(30))]), &[]),
+        ("too few have waited for its answer", busy(5).unheard(&[B], 100).each(&[B], |it| it.pinged_for = ms(5)), &[]),
         ("after one false alarm", busy(5).with(|it| it.false_alarms = 1).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
         ("after two", busy(5).with(|it| it.false_alarms = 2).unheard(&[B], 159), &[]),
         ("the leader hears no quorum", busy(5).unheard(&[B], 48).with(|it| it.quorum_silence = ms(35)), &[]),

@@ -97,3 +97,49 @@ fn an_owner_may_die_while_another_copy_is_suspended() {
         );
     }
 }
+
+/// Bug 741. Of a session's three copies, only `kept` is in the majority that the cuts leave connected.
+#[test]
+fn a_chain_of_cuts_that_begins_towards_the_leader_leaves_a_whole_copy() {
+    tell(
+        5,
+        |_| {},
+        |script| {
+            let (leader, world) = (script.leader(), &script.world);
+            let map = world.machines[leader].map(world.now).expect("it runs");
+            let with_leader = world.plan.peers.iter().find_map(|peer| {
+                let slot = slot_of(peer.end());
+                let copies = map.slot(slot)?.copies().filter_map(|id| world.node_of(id));
+                let others = Vec::from_iter(copies.filter(|&it| it != leader));
+                Some((slot, <[usize; 2]>::try_from(others).ok()?))
+            });
+            let (slot, [kept, other]) = with_leader.expect("the leader has some copy");
+            let rest = Vec::from_iter((0..5).filter(|it| ![leader, kept, other].contains(it)));
+            script.world.workload.pace = Some(millis(30));
+            script.world.run_for(seconds(3))?;
+            for (from, to) in [
+                (kept, other),
+                (kept, leader),
+                (other, rest[0]),
+                (leader, rest[1]),
+            ] {
+                script.world.links.cut(from, to);
+                script.world.run_for(millis(50))?;
+                script.world.links.cut(to, from);
+            }
+            script.world.run_for(seconds(2))?;
+            let is_served = |map: &Map| {
+                map.slot(slot)
+                    .is_some_and(|it| map.tenure(it.owner).is_some())
+            };
+            require!(
+                sees(&script.world, kept, is_served),
+                "the story",
+                "the session has no owner"
+            );
+            script.heal();
+            script.world.workload.stop();
+            Ok(())
+        },
+    );
+}
