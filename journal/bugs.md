@@ -540,6 +540,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
 | 802 | [`doctor` on a silent cluster claimed the speaking one's address](bugs/bug-802-doctor-on-a-silent-cluster.md) | mended |
 | 810 | [a restore believed an outdated file](bugs/bug-810-restore-believes-an-outdated-file.md) | mended |
+| 811 | [a node with a chance stall was taken out together with a faulty one](bugs/bug-811-chance-stall-goes-with-a-faulty-node.md) | mended |
+| 812 | [a further cut takes the last copy, just after two nodes were taken out](bugs/bug-741-suspension-in-a-chain-of-cuts.md#bug-812-slower-cuts) | **open** |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 

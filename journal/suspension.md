@@ -27,7 +27,8 @@ lacks only what its present owner has sent it. It finds the loss if an owner goe
 A guess must stay harmless, and rare (`speed/detector/stalls.rs`).
 
 - It is made only while decisions flow, and only if each of the node's sessions keeps two copies that answer. The cluster says `degraded` meanwhile.
-- No node may have had anything from it for 35 ms, on any link. Each says so in its answer to the heartbeat. So a node whose heartbeats wait behind its data stays, and so does one that has only lost its link to the leader.
+- No node may have had anything from it for 35 ms, on any link. Each says so in its answer to the heartbeat. So a node whose heartbeats wait behind its data stays.
+- A majority must have [pinged it in vain](bugs/bug-741-suspension-in-a-chain-of-cuts.md), so a node that has only lost its link to the leader stays too.
 - From 35 ms on the leader asks every 3 ms. With only the regular heartbeats, 0.5% of loss would suspend one of 16 nodes every 13 s, by our reckoning. Now a minute has none.
 - The wait grows by the round trip, and by a scheduling delay that other nodes share. A node's own is no excuse, so one that has just paused is suspended as soon as any other.
 - Nobody is suspended while a link of the leader is [full and slow](bugs/bug-675-spike-disables-suspension.md), or most links lose datagrams. Without the first rule, cards of 30 Mbit/s suspended a healthy node.
