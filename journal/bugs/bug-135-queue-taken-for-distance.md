@@ -53,6 +53,7 @@ turns of up to 200 ms and stalls of 200 ms cost next to nothing more in the mode
 
 Among five nodes with cards of 99 Mbit/s that serve the peers too, the same 30 peers have a healthy node taken out for slow links after 6 s.
 `a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out` shows that, and is expected to fail.
+Since the pings of [bug 741](bug-741-suspension-in-a-chain-of-cuts.md), its runs at 40 to 99 Mbit/s pass, perhaps by luck. It keeps those, and shows the bug at 20 and 30.
 
 The cause is the same, and the queue is the node's own doing. That node is the door. Once its card is full, some 70% of what it sends are peers' packets that it carries to their owners, within each link's credit.
 The shortest queue in each half second climbed from 14 to 79 ms in 5 s, while no other card's passed 21 ms. It had become steady too, so the failure detector took it for a slow link.

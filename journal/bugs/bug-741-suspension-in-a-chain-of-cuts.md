@@ -36,7 +36,7 @@ A lost leader needs no pings, as a majority has voted since. The extra hellos ar
 | the case's four cuts in any order, up to 0.1 s apart | 10 of 200 | 0 |
 | within 0.2 s, and each in one direction first | 74 of 300 | 0 |
 
-On real processes the case passed 58 runs of 58, two at a time on three cores. Their cuts took 0.09 to 0.17 s.
+On real processes the case passed 58 runs of 58, two at a time on three cores. Their cuts took 0.09 to 0.17 s. That build still had [bug 811](bug-811-chance-stall-goes-with-a-faulty-node.md).
 
 **The cost.** These are ms from a death until no node waits for the dead, as median and most of 24 simulated runs.
 

@@ -79,7 +79,8 @@ fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
 #[test]
 #[should_panic(expected = "was taken out of service")]
 fn a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out() {
-    let runs = [99, 80, 60, 40].map(|mbit| std::thread::spawn(move || flood_equal_cards(mbit)));
+    let runs =
+        [99, 80, 60, 40, 30, 20].map(|mbit| std::thread::spawn(move || flood_equal_cards(mbit)));
     let all = Vec::from_iter(runs.into_iter().filter_map(|it| it.join().unwrap()));
     let other = (all.iter()).find(|it| !it.contains("was taken out of service"));
     assert_eq!(other.or(all.first()), None);
