@@ -79,7 +79,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md) |
 | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
 | Why was a join slow while routes changed? | [joins-under-change](joins-under-change.md) |
-| Where does the processor time of a flap or a burst go? | [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
+| Where does the processor time of a flap or a burst go? | [flap-cost](flap-cost.md), [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
 
 ## Cluster
 
