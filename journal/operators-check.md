@@ -50,7 +50,17 @@ The two versions took three turns each, and printed the same routes:
 | the plain listing of all best paths | 5.4, 5.1, 5.4 | 5.7, 5.1, 5.9 |
 | `show policy`, which is unchanged, and shows the drift | 1.57, 1.03, 1.33 | 1.51, 1.64, 1.63 |
 
-The profile is now flat, and fetching the paths alone takes 0.7 s. A search at the sessions' owners would end both that and the 256 round trips, but needs a new message between nodes.
+The profile is now flat, and fetching the paths alone takes 0.7 s. A search at the sessions' owners would end that, but needs a new message between nodes.
+
+**Across sites** each of the 256 shards took a round trip. Up to 16 are now asked for at once, as far as the old bound on a listing's memory allows, and an owner copies one at a time so that routing runs in between.
+These are three repeats on one cluster of each program, with 20 ms between nodes. The searches printed the same routes. *Before* also lacks the filtering above.
+
+| | before | after |
+| --- | --- | --- |
+| `--from` | 6.6, 6.7, 7.6 | 0.81, 0.82, 2.9 |
+| `--all --as-path` | 8.8, 9.1, 9.4 | 1.7, 1.8, 2.0 |
+| `--refused` | 8.4, 8.7, 8.7 | 1.3, 1.5, 1.6 |
+| `show peer` | 6.5, 6.6, 6.7 | 1.0, 1.0, 1.1 |
 
 ## Files as people save them
 

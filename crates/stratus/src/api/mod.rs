@@ -61,6 +61,8 @@ struct Api {
     events: Arc<Mutex<events::Events>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
+    /// Held while shards of the Adj-RIBs-In are copied, so that routing runs between two copies.
+    copying: Arc<tokio::sync::Mutex<()>>,
     /// Held by a change that is to be tried on the routes, so that a node has one such in its memory.
     previewing: Arc<tokio::sync::Mutex<()>>,
     /// Held while routes are counted for a command, so that many such cost no more than one does.
@@ -145,6 +147,7 @@ impl Api {
             running: Arc::default(),
             events: Arc::default(),
             listing: Arc::default(),
+            copying: Arc::default(),
             previewing: Arc::default(),
             counting: Arc::default(),
             counted: Arc::default(),

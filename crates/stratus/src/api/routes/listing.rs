@@ -21,7 +21,8 @@ use rib::inspect::{Excerpt, Importer, Keys, Outbound, Row, Window, class_of, des
 use rib::{Decision, UpdateGroups};
 
 use super::lookup::Lookup;
-use super::tables::{self, Piece, Whose, following, in_slices};
+use super::tables::{self, Piece, Whose, in_slices};
+use super::walk::{Walk, following};
 use super::{PAUSE_PER_PAGE, json_lines, parse, readable, streamed, too_long};
 use crate::api::model::{Match, Route, RouteQuery};
 use crate::api::peers::quarantine::show_guarded;
@@ -486,7 +487,6 @@ impl Api {
 
     /// The first page of `keys` as text, and the keys that follow.
     async fn page(&self, listing: &Listing, keys: Keys) -> Result<(Bytes, Option<Keys>), Failure> {
-        let _turn = self.listing.lock().await;
         let map = self.view_again().await?.map;
         let needs_facts = listing.validity.is_some()
             || matches!(
@@ -584,6 +584,7 @@ pub(crate) async fn list(
     };
     let mut lines = Bytes::new();
     for key in candidates {
+        let _turn = api.listing.lock().await;
         (lines, _) = api.page(&listing, Keys::One(key)).await?;
         if !lines.is_empty() {
             break;
@@ -593,13 +594,22 @@ pub(crate) async fn list(
 }
 
 fn every_shard(api: Api, listing: Listing) -> Response {
-    let start = (api, listing, Some(Keys::After(0..1, None)));
-    let pages = stream::try_unfold(start, async |(api, listing, keys)| {
-        let Some(keys) = keys else {
+    let start = (api, listing, Walk::new());
+    let pages = stream::try_unfold(start, async |(api, listing, mut walk)| {
+        if walk.is_over() {
             return Ok(None);
+        }
+        let turn = api.listing.lock().await;
+        let at_once = match listing.table {
+            Table::Received(Some(_), _) => tables::windows_at_once(1),
+            Table::Received(None, _) => {
+                tables::windows_at_once(api.view_again().await?.map.in_service().count())
+            }
+            _ => 1,
         };
-        let (lines, next) = api.page(&listing, keys).await?;
-        Ok(Some((lines, (api, listing, next))))
+        let pages = walk.step(at_once, |keys| api.page(&listing, keys)).await?;
+        drop(turn);
+        Ok(Some((pages.concat().into(), (api, listing, walk))))
     });
     streamed("application/x-ndjson", pages)
 }

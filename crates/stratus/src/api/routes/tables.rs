@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use bgp::Key;
@@ -19,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::too_long;
+use super::walk::{MOST_SHARDS, Walk, following};
 use crate::api::questions::{Question, owns};
 use crate::api::{Api, Failure};
 use crate::handle::NoAnswer;
@@ -36,10 +36,6 @@ const ROW_BYTES: usize = 64;
 /// One shard of three full tables fits, and is copied in about a millisecond.
 const MOST_BYTES: usize = 1 << 20;
 const LEAST_BYTES: usize = 128 << 10;
-/// A small table is read so many shards at a time. Each visits a part of every Adj-RIB-In.
-const MOST_SHARDS: u16 = 16;
-/// Shards that together have fewer routes are small.
-const FEW_ROUTES: usize = 1024;
 
 /// What is read.
 #[derive(Clone, Copy)]
@@ -93,32 +89,25 @@ impl Piece {
     }
 }
 
-/// A window of which this node has room for one from each thread of so many nodes.
+/// What this node has room for from each thread of so many nodes.
+fn room_bytes(nodes: usize) -> usize {
+    heap::budget_bytes() / 256 / nodes.max(1)
+}
+
+/// How many windows fit that room.
+pub(crate) fn windows_at_once(nodes: usize) -> usize {
+    (room_bytes(nodes) / MOST_BYTES).clamp(1, MOST_SHARDS.into())
+}
+
+/// A window that fits that room.
 pub(crate) fn window(keys: Keys, nodes: usize) -> Window {
-    let budget_bytes = heap::budget_bytes();
-    let most_bytes = (budget_bytes / 256 / nodes.max(1)).clamp(LEAST_BYTES, MOST_BYTES);
+    let most_bytes = room_bytes(nodes).clamp(LEAST_BYTES, MOST_BYTES);
     Window {
         keys,
         most_routes: most_bytes / ROW_BYTES,
         most_bytes,
-        most_bytes_of_a_key: budget_bytes / 128,
+        most_bytes_of_a_key: heap::budget_bytes() / 128,
     }
-}
-
-/// The keys that follow a piece of `keys`, which had so many routes, and has ended at `last`. None at the end of the table.
-pub(crate) fn following(keys: &Keys, routes: usize, last: Option<Key>) -> Option<Keys> {
-    let Keys::After(Range { start, end }, after) = keys else {
-        return None;
-    };
-    let count = match after.is_none() && routes < FEW_ROUTES {
-        true => MOST_SHARDS.min(2 * (end - start)),
-        false => (end - start).div_ceil(2),
-    };
-    let shards = match last {
-        Some(_) => *start..*end,
-        None => *end..(SHARDS as u16).min(end + count),
-    };
-    (!shards.is_empty()).then_some(Keys::After(shards, last))
 }
 
 /// Has `work` go on until it says that it is done. It is given a function that says when to pause.
@@ -212,6 +201,10 @@ impl Api {
             let thread = threads.of_group(threads.group_of(slot));
             parts.entry(thread).or_default().push(slot);
         }
+        let _turn = match window.keys {
+            Keys::One(_) => None,
+            Keys::After(..) => Some(self.copying.lock().await),
+        };
         let reads = Vec::from_iter(parts.into_iter().map(|(thread, slots)| {
             let window = window.clone();
             (self.handle).on_worker(thread, move |it, _| it.received(&slots, asked.peer, window))
@@ -232,20 +225,36 @@ impl Api {
             Table::Received(Whose::All) => map.in_service().count(),
             _ => 1,
         };
+        let at_once = match table {
+            Table::LocRib | Table::Received(Whose::Own) => 1,
+            Table::Received(_) => windows_at_once(nodes),
+        };
         tokio::spawn(async move {
-            let mut next = Some(Keys::After(0..1, None));
-            while let (Some(keys), Ok(place)) = (next.take(), sender.reserve().await) {
+            let api = &api;
+            let read = |keys: Keys| async move {
                 let window = window(keys.clone(), nodes);
                 let piece = match table {
-                    Table::LocRib => api.decisions(window).await,
-                    Table::Received(whose) => api.received(whose, window).await,
+                    Table::LocRib => api.decisions(window).await?,
+                    Table::Received(whose) => api.received(whose, window).await?,
                 };
-                place.send(piece.map(|piece| {
-                    next = following(&keys, piece.routes(), piece.last.clone());
-                    let first_left = next.as_ref().and_then(|it| it.shards().next());
-                    (piece, first_left.map_or(SHARDS, rib::ShardId::index))
-                }));
+                let next = following(&keys, piece.routes(), piece.last.clone());
+                let first_left = next.as_ref().and_then(|it| it.shards().next());
+                Ok((
+                    (piece, first_left.map_or(SHARDS, rib::ShardId::index)),
+                    next,
+                ))
+            };
+            let mut walk = Walk::new();
+            while !walk.is_over() && sender.reserve().await.is_ok() {
+                let pieces = match walk.step(at_once, read).await {
+                    Ok(pieces) => pieces,
+                    Err(failure) => return sender.send(Err(failure)).await.ok(),
+                };
+                for piece in pieces {
+                    sender.send(Ok(piece)).await.ok()?;
+                }
             }
+            Some(())
         });
         pieces
     }
