@@ -15,7 +15,7 @@ from pathlib import Path
 import render
 import results
 from results import ROOT, TURNS, Record
-from rows import COMPARED, EARLIER, OTHERS, ROWS, TABLES, TIME
+from rows import COMPARED, EARLIER, OTHERS, ROWS, TABLES, TIME, UPGRADE, UPGRADE_FROM
 
 WORK = ROOT / "target/bench"
 CUT_OFF_S, OTHERS_CUT_OFF_S = 900, 150
@@ -52,8 +52,11 @@ def lab_command(run: Record) -> list[str]:
         lab, program = WORK / EARLIER["0.1"], WORK / run.commit
     elif run.program != "stratus":
         options += ["--target", run.program]
+    elif name == UPGRADE:
+        program = WORK / UPGRADE_FROM
     return [
-        *["env", f"STRATUS_BIN={program}/target/release/stratus", f"{lab}/target/release/stratus-lab"],
+        *["env", f"STRATUS_BIN={program}/target/release/stratus", f"STRATUS_SECOND_BIN={ROOT}/target/release/stratus"],
+        f"{lab}/target/release/stratus-lab",
         *["run", f"{lab}/scenarios/{name}.toml", "--seed", str(run.seed), *options],
     ]
 
@@ -125,6 +128,8 @@ def main() -> int:
     WORK.mkdir(parents=True, exist_ok=True)
     for name in EARLIER.keys() & {program for _, program, _ in runs}:
         build_earlier(EARLIER[name])
+    if any(scenario == UPGRADE for scenario, _, _ in runs):
+        build_earlier(UPGRADE_FROM)
     deadline = time.monotonic() + 60 * args.minutes
     print(f"{len(runs)} runs, with their logs in {WORK}", flush=True)
     # A virtual machine is slow to touch memory for the first time, so this run is not recorded.

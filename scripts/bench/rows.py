@@ -135,6 +135,8 @@ ROWS = [row for rows in TABLES.values() for row in rows]
 
 # Earlier versions, and their commits.
 EARLIER = {"0.1": "f675947c", "first version": "a37f003"}
+# The upgrade begins with this commit, whose protocol between nodes differs from ours.
+UPGRADE, UPGRADE_FROM = "kestrel-upgrade", "9fa34cec"
 # Other reflectors, which run once and never finish.
 OTHERS = ["frr", "bird"]
 # What takes turns with this version.
