@@ -84,6 +84,87 @@ These single runs have all the choices above, the shared stream, that patch, and
 
 These include the nodes' idle time while the lab checks. So the nodes' own time is still most of a burst, and little of that is signing.
 
+## Where an even burst waits
+
+At fb308426 the signed `burst-wide` had a p99 of 729 to 3,668 ms, against 25 unsigned. **It is not fixed.** The machine is five sixths busy, half of that for the lab.
+Our own flow control takes the resulting scheduling delays for queues, and holds output below the rate that the burst needs.
+
+[A patch](../experiments/signed-burst-trace.patch) counts what is sent, and switches limits off between the bursts of one run:
+
+    SECS=4 ARGS='--signed --prefixes 400000' python3 scripts/bench/segments.py 86001 w w:12=1 w:0=8000,1=16000,3=4,5=1
+
+These runs had 16 nodes, 1,200 clients, 400,000 prefixes and bursts of 4 s, on 32 vCPUs that ran nothing else. The seeds were 86001 to 86003.
+
+### The roofline, and whose cost it is
+
+A client needs 1.2 MB/s, or about 850 full segments a second. That is 90 MB/s from each node, and a million segments a second in all. So a core below is also a microsecond for each segment.
+These are three profiles of the whole machine, of about 2 s each, with all limits off so that the full rate flowed.
+
+| whose | what | cores |
+| --- | --- | --- |
+| the lab's | MD5 in the peers' kernel | 4.8-5.0 |
+| the lab's | veth, the bridge and the rest of the peers' TCP | 4.3-4.5 |
+| the lab's | the peers' processes | 4.0-4.5 |
+| ours | routing threads | 6.6-7.5 |
+| ours | sender threads: cutting, hashing and `sendmmsg` | 3.8-4.1 |
+| ours | Raft's threads, and forwarding at the ingress nodes | 2.6-2.7 |
+| | idle | 4.8-5.5 |
+
+So a node's own cost is 0.85 cores, of which signing and sending are 0.25. Seven tenths of a sender thread's time is the lab's kernel.
+
+### What is sent
+
+These are for one node and one second, over six bursts of the unchanged program.
+
+| | count | verdict |
+| --- | --- | --- |
+| payload | 64-83 MB | below the 90 that are needed |
+| full segments; short ones | 43,000-55,000; 3,300-4,200 | perfect packing would save under 8% of frames |
+| ACKs that come back | 4,900-5,600 | one for ten segments |
+| tail loss probes; retransmitted bytes; timeouts | 18-39; under 5,000; none | no loss to speak of |
+| turns refused by a connection's own windows or pace | 29-129 | rare |
+| output that came from the shared stream | 88-100% | clients stay on it |
+| passes of all streams | 151-173 | |
+| turns given | 3,500-4,300 | each after a mean wait of 3.5 to 9.6 ms |
+| turns refused for the NIC's 256 KiB a step | 7,600-12,300 | |
+| turns refused by [the common window](one-window.md), of 2.0 to 2.6 MB | 7,900-19,900 | the mean round trip is 13 to 17 ms |
+| pacing tokens that found the peer's credit used up | 72-89% | a trip takes 70 to 234 ms |
+
+The p99 rises with that trip. Under about 55 ms the busiest peers mostly have credit, and the skewed burst had 87 and 94 ms. Beyond it their input waits at the source.
+
+### What was tried
+
+Each figure is the p99 of one burst, in ms. Rows took turns within a run, always in the same order. The second series also had a trial of credit between sites, which should not act in one room.
+In its first two runs the host took 4 to 26 s of processor time from each burst, and otherwise at most 3.
+
+| | first series | second series |
+| --- | --- | --- |
+| unchanged | 291, 1,390, 898 | 3,383, 1,382, 519 |
+| [the NIC is trusted with what has lately left it](../experiments/trust-a-fast-card.patch) | | 3,656, 1,369, 340 |
+| [a NIC that empties between two steps keeps what it has earned](../experiments/card-faster-than-steps.patch) | 255, 1,558, 1,016 | 1,348, 1,328, 251 |
+| that, and the thread's last two steps do not count as a queue | 328, 1,158, 894 | |
+| that NIC, and four times the least rate of input | 281, 2,417, 1,176 | |
+| that rate, no limit for the NIC, a fixed window of 16 MB, and no stream ended for a full link | **115, 497, 358** | |
+
+Lifting one limit moves the wait to the next. Lifting all gains a factor of 2.5, and still misses 100 ms: round trips grow to 18 to 34 ms. Those limits protect heartbeats on slow links, so they stay.
+
+**A busy thread cannot fill a fast NIC.** An idle NIC is given 256 KiB. The next step still finds those bytes there, and the one after finds none and starts afresh.
+On virtual time, with 60 clients behind 300 MB/s:
+
+| | link used with steps of 2; 4 ms | longest queue, ms, if the NIC falls to 30 Mbit/s in a burst, with steps of 2; 4 ms |
+| --- | --- | --- |
+| unchanged | 23%; 11% | |
+| steps do not count as a queue | 24%; 12% | 83 |
+| that, and trusted with what has lately left | 98%; 96% | 304 |
+| that, and it keeps what it has earned | 96%; 92% | 93; 534 |
+| it only keeps what it has earned | 94%; 60% | 88; 83 |
+
+A node is taken out after 160 ms, so of the three that gain, only the last is safe here. In an unsigned flap on 3 nodes, it cut a worker's steps from 2,900-3,700 to 1,500-2,100.
+It is not in the program: the signed burst gained nothing clear, and the simulator's suite was not run to its end with it.
+
+**Wrong guesses** were short segments, the cost of ACKs, retransmissions, clients that leave the stream, and then that the 256 KiB were the cause.
+Whether the same limits explain [the separate machines](own-hardware.md) was not tested.
+
 ## Unsigned frames
 
 | skewed and even p99, ms | 16 nodes | 5 nodes |
