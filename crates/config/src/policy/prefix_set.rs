@@ -66,6 +66,18 @@ impl PrefixSet {
             })
     }
 
+    /// A few addresses. Every member begins between the lowest and the highest of them.
+    pub(super) fn edges(&self) -> impl Iterator<Item = u128> {
+        [&self.ipv4, &self.ipv6].into_iter().flat_map(|it| {
+            let first = it.list.iter().find(|stretch| stretch.1 != 0);
+            let last = it.list.iter().rposition(|stretch| stretch.1 != 0);
+            let end = last.map(|at| it.list.get(at + 1).map_or(u128::MAX, |next| next.0 - 1));
+            [it.default_route.then_some(0), first.map(|it| it.0), end]
+                .into_iter()
+                .flatten()
+        })
+    }
+
     pub(crate) fn contains(&self, prefix: Prefix) -> bool {
         let stretches = match prefix.family() == Family::Ipv4 {
             true => &self.ipv4,
@@ -145,6 +157,12 @@ impl Stretches {
         let begun = from + self.list[from..to].partition_point(|s| s.0 <= address);
         self.list[begun - 1].1
     }
+}
+
+/// All of an IPv4 address, and the first quarter of an IPv6 address.
+#[inline]
+pub(super) fn leading_bits(address: u128) -> u32 {
+    (address >> 96) as u32
 }
 
 /// The bits of /1 to /`length`.

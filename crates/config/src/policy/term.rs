@@ -12,7 +12,7 @@ use super::HasSet;
 use super::as_path::{Expression, Text};
 use super::community::{Community, CommunitySet};
 use super::numbers::{Adjustment, AsSet, Range};
-use super::prefix_set::PrefixSet;
+use super::prefix_set::{PrefixSet, leading_bits};
 use super::sets::Shared;
 use crate::{Validity, Verdict};
 
@@ -81,6 +81,9 @@ pub(super) struct Term {
     pub(super) name: Option<Box<str>>,
     /// The destination must be in all of these.
     pub(super) scopes: Vec<Scope>,
+    /// The [`leading_bits`] of any prefix that is in all of them lie between these. Most terms of a long policy are so
+    /// ruled out without a look at their sets, which are five pointers away.
+    bounds: (u32, u32),
     /// The cheapest come first.
     pub(super) conditions: Vec<Condition>,
     /// The scopes that lie inside its conditions, under `not` or `any`.
@@ -175,6 +178,7 @@ impl Term {
         Term {
             name: name.map(Box::from),
             fingerprint: crate::fingerprint(&(&scopes, &conditions, &edits, verdict)),
+            bounds: (scopes.iter().find_map(Scope::bounds)).unwrap_or((0, u32::MAX)),
             scopes,
             conditions,
             inner_scopes,
@@ -210,13 +214,27 @@ impl Term {
         self.scopes.is_empty() && self.conditions.is_empty() && self.verdict.is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn covers(&self, to: Destination) -> bool {
-        self.scopes.iter().all(|scope| scope.holds(to))
+        self.may_cover(to) && self.scopes.iter().all(|scope| scope.holds(to))
+    }
+
+    #[inline(always)]
+    fn may_cover(&self, to: Destination) -> bool {
+        let (first, last) = self.bounds;
+        (to.prefix).is_none_or(|it| (first..=last).contains(&leading_bits(it.bits())))
     }
 }
 
 impl Scope {
+    fn bounds(&self) -> Option<(u32, u32)> {
+        let Scope::Prefixes(sets) = self else {
+            return None;
+        };
+        let edges = || sets.iter().flat_map(|it| it.edges()).map(leading_bits);
+        edges().min().zip(edges().max())
+    }
+
     /// Whether all of these hold. The recursion is here, so that a plain scope can be inlined.
     #[inline(never)]
     fn all_hold(scopes: &[Scope], to: Destination) -> bool {
@@ -374,5 +392,43 @@ impl Edit {
             Edit::AddCommunities(few) => few.iter().for_each(|it| it.add_to(attrs)),
             Edit::RemoveAttributes(codes) => attrs.remove(codes),
         }
+    }
+}
+
+/// Bug 743.
+#[test]
+fn a_term_rules_out_far_prefixes_without_its_sets_and_none_of_their_members() {
+    use super::prefix_set::Entry;
+
+    let prefix = |text: &str| text.parse::<Prefix>().unwrap();
+    for (listed, members, far) in [
+        (
+            "10.0.1.0/24",
+            "10.0.1.0/24 10.0.1.255/32",
+            "10.0.0.255/32 10.0.2.0/24 ::/0",
+        ),
+        (
+            "10.0.0.0/8 2001:db8::/48",
+            "10.0.0.0/8 2001:db8:0:ffff::/64",
+            "9.0.0.0/8 2001:db9::/32",
+        ),
+        ("255.0.0.0/8", "255.255.255.255/32", "0.0.0.0/0"),
+        ("0.0.0.0/0", "0.0.0.0/0 255.255.255.255/32", ""),
+    ] {
+        let set = |prefix: Prefix| {
+            let (shortest, longest) = (prefix.len(), 128);
+            Arc::new(PrefixSet::new(vec![Entry {
+                prefix,
+                shortest,
+                longest,
+            }]))
+        };
+        let scope = Scope::Prefixes(listed.split(' ').map(prefix).map(set).collect());
+        let term = Term::new(None, (vec![scope], Vec::new()), Vec::new(), None);
+        assert!(members.split(' ').all(|it| term.covers(prefix(it).into())));
+        assert!(
+            !far.split_whitespace()
+                .any(|it| term.may_cover(prefix(it).into()))
+        );
     }
 }
