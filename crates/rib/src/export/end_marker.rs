@@ -11,17 +11,23 @@ use super::{
     source::Scope,
     update_group::UpdateGroup,
 };
-use crate::{LogIndex, Span};
+use crate::{
+    LogIndex, Span,
+    limits::{CHUNK_BYTES, MOST_CHUNKS_OF_A_HOME},
+};
+
+/// So many usual pages fit the longest step.
+const LAST_PAGES: usize = 8 * MOST_CHUNKS_OF_A_HOME;
 
 /// What keeps an end marker back.
-pub(super) enum Awaited {
+enum Awaited {
     Nothing,
     /// The rest of the round, which brings every range under the present rules.
     Round,
     /// The rules change faster than the peer gets round, and the exporter has yet to find out what they `reveal`.
     Comparison,
-    /// Likewise, and they reveal a route here.
-    Span(Span),
+    /// Likewise, and they reveal routes here. A list of more than [`LAST_PAGES`] is not complete.
+    Spans(Vec<Span>),
 }
 
 impl Lane<'_> {
@@ -60,7 +66,39 @@ impl Pull<'_> {
         }
     }
 
-    pub(super) fn awaited(&mut self, lane: &Lane<'_>) -> Awaited {
+    /// If the rules outrun the peer, sends first what its marker awaits, and leaves room for little else, so
+    /// that it asks again while the rules last. Returns whether they do.
+    pub(super) fn hasten_marker(&mut self, lane: &mut Lane<'_>) -> bool {
+        match self.awaited(lane) {
+            Awaited::Nothing | Awaited::Round => return false,
+            Awaited::Comparison => {}
+            Awaited::Spans(spans) => {
+                let can_afford = self.pace.room_bytes > 1 && self.steps.has_work_to_spare();
+                match can_afford && spans.len() <= LAST_PAGES {
+                    true => self.send_at_once(lane, spans),
+                    false => self.advance_all(lane, spans[0]),
+                }
+            }
+        }
+        self.pace.room_bytes = 1;
+        true
+    }
+
+    /// The rules cannot change inside a pull. So the last pages may together take the bytes and the work
+    /// of the longest step, if the session's share of memory allows (I9, I10).
+    fn send_at_once(&mut self, lane: &mut Lane<'_>, spans: Vec<Span>) {
+        let weight = self.steps.weight;
+        self.steps.weight = weight.max(MOST_CHUNKS_OF_A_HOME);
+        self.pace.room_bytes = (self.pace.step_bytes).min(MOST_CHUNKS_OF_A_HOME * CHUNK_BYTES);
+        for span in spans {
+            if self.has_room() {
+                self.advance_all(lane, span);
+            }
+        }
+        self.steps.weight = weight;
+    }
+
+    fn awaited(&mut self, lane: &Lane<'_>) -> Awaited {
         let ranges = &lane.holds.ranges;
         let is_unsent = |view: View| {
             view != lane.now && (view.is_empty() || view.is_stale || view.filter != lane.now.filter)
@@ -80,10 +118,14 @@ impl Pull<'_> {
         if oldest + 2 > lane.rules.id.oldest {
             return Awaited::Round;
         }
-        let mut awaited = Awaited::Nothing;
+        let (mut awaited, mut spans) = (Awaited::Nothing, Vec::new());
         for (span, past) in former {
+            if spans.len() > LAST_PAGES {
+                break;
+            }
             let Some(group) = past.group else {
-                return Awaited::Span(span);
+                spans.push(span);
+                continue;
             };
             // A route may have been sent under any of a transition's rules, and decided again since.
             for member in group.members() {
@@ -91,12 +133,13 @@ impl Pull<'_> {
                     awaited = Awaited::Comparison;
                     continue;
                 };
-                if let Some(page) = pages.iter().find_map(|page| page.within(span)) {
-                    return Awaited::Span(page);
-                }
+                spans.extend(pages.iter().filter_map(|page| page.within(span)));
             }
         }
-        awaited
+        match spans.is_empty() {
+            true => awaited,
+            false => Awaited::Spans(spans),
+        }
     }
 
     pub(super) fn send_marker_if_due(&mut self, lane: &mut Lane<'_>) {

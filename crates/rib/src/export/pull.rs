@@ -17,7 +17,6 @@ use super::{
     Limits, Pace, Recipient,
     cache::{Made, Name, Takers, Verdict},
     chunk::Slice,
-    end_marker::Awaited,
     filters::{Filtering, Filters},
     holds::{Owed, Ranges, TableHolds, View},
     rule_change::PRESENT,
@@ -31,6 +30,9 @@ use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
 
 /// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
 const CHANGE_BYTES: usize = 1 << 10;
+
+/// While the rules outrun a peer, a step of its backlog is no longer than this, which a usual page fits.
+const HASTENED_STEP_BYTES: usize = CHUNK_BYTES / 8;
 
 /// Sifted groups are sent so little that they take so many times the changes in one step.
 const SIFTED_STRETCH: usize = 8;
@@ -203,9 +205,7 @@ impl Pull<'_> {
         if lane.source.has_urgent_routes() {
             self.advance_all(lane, Span::URGENT);
         }
-        if lane.holds.owed != Owed::Nothing {
-            self.hasten_marker(lane);
-        }
+        let is_hastened = lane.holds.owed != Owed::Nothing && self.hasten_marker(lane);
         if self.is_calm(lane) && newest > LogIndex(0) {
             for view in lane.behind() {
                 let past = self.past(lane, view);
@@ -216,17 +216,10 @@ impl Pull<'_> {
             }
             self.overtake(lane, newest.max(lane.source.whole_from()));
         }
-        true
-    }
-
-    /// Sends first what an end marker awaits, and little else, so that the peer asks again while the rules last.
-    fn hasten_marker(&mut self, lane: &mut Lane<'_>) {
-        match self.awaited(lane) {
-            Awaited::Nothing | Awaited::Round => return,
-            Awaited::Comparison => {}
-            Awaited::Span(span) => self.advance_all(lane, span),
+        if is_hastened {
+            self.pace.step_bytes = self.pace.step_bytes.min(HASTENED_STEP_BYTES);
         }
-        self.pace.room_bytes = 1;
+        true
     }
 
     /// Whether a table has lately had few changes. Those can overtake a backlog. Many would give each peer
@@ -259,7 +252,7 @@ impl Pull<'_> {
         }
     }
 
-    fn advance_all(&mut self, lane: &mut Lane<'_>, span: Span) {
+    pub(super) fn advance_all(&mut self, lane: &mut Lane<'_>, span: Span) {
         let views = lane.holds.ranges.within(span).map(|(_, view)| view);
         for view in SmallVec::<[View; 2]>::from_iter(views.filter(|&it| it != lane.now)) {
             let past = self.past(lane, view);

@@ -5,7 +5,8 @@
 //! a peer gets it once it lacks nothing for the sake of former rules, though some routes may still have their old form.
 //!
 //! Each pair of rules is compared once over the table as it is, for all peers. A route that changes later is like any
-//! other that changes behind a peer's back. If more is let through than the peer reads, its table is never whole.
+//! other that changes behind a peer's back. If each change lets more through than the peer reads and one offer
+//! holds, its table is never whole.
 
 use std::{collections::BTreeMap, slice, sync::Arc};
 
