@@ -534,7 +534,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 740 | [a stop on a cut-off node reset clients that had just read on](bugs/bug-740-stop-resets-a-client-that-reads-on.md) | mended |
 | 741 | [a node that is suspended for one cut loses its sessions to further cuts](bugs/bug-741-suspension-in-a-chain-of-cuts.md) | mended |
 | 742 | [stalled clients were closed on a budget that carried them in 0.1](bugs/bug-742-stalled-clients-take-more-memory.md) | mended |
-| 743 | [200 peers behind a long import policy wait over 10 s for their ACKs](bugs/bug-743-refused-noise-closes-windows.md) | **open** |
+| 743 | [200 peers behind a long import policy wait over 10 s for their ACKs](bugs/bug-743-refused-noise-closes-windows.md) | mended |
 | 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |
 | 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
