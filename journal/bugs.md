@@ -378,7 +378,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 370 | [a node with its first file founded a rival beside a cluster of another protocol](bugs/bug-370-other-release-founds-a-rival.md) | mended |
 | 371 | [a graceful restart wipes the timer of an unfinished refresh, and routes that were not sent again outlive their 360 s](bugs/bug-371-restart-prolongs-a-refresh.md) | mended |
 | 372 | [after a return to the earlier release, `Missing` advised a configuration that was 22 changes behind](bugs/bug-372-way-back-calls-old-disk-missing.md) | mended |
-| 373 | [a slow client's End-of-RIB could lack routes that new export rules allow](bugs/bug-373-end-of-rib-follows-old-rules.md) | **open in part** |
+| 373 | [a slow client's End-of-RIB could lack routes that new export rules allow](bugs/bug-373-end-of-rib-follows-old-rules.md) | mended, up to **a limit** |
 | 374 | [one peer's refresh markers made the shards' work quadratic](bugs/bug-374-many-epochs-slow-the-shards.md) | mended |
 | 375 | [one disk that the others disbelieved kept them from forming the cluster](bugs/bug-375-disbelieved-disk-keeps-all-down.md) | mended |
 | 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bugs/bug-376-copy-of-events-breaks-off.md) | mended |

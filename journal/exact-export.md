@@ -80,7 +80,7 @@ Small changes cost nearly twice as much, as each route is looked at again when i
 
 ## Limits
 
-- If changes of export keep letting more routes through than a peer reads, its table is never whole, and it gets no End-of-RIB (bug 373).
+- If changes of export keep letting more routes through than a peer reads and one offer holds, its table is never whole, and it gets no End-of-RIB (bug 373).
 - An origin with over 32,768 routes lies in several pages, and each has its own UPDATEs.
 - A live route that changes its origin keeps its position. About 2% of those would break the packing target of 1.1.
 - Peers that fell behind from different views share no steps until they have caught up, unless they are [many](merging-views.md). Nor do those that are over 2 s apart under churn.

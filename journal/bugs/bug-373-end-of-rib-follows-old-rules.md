@@ -1,6 +1,36 @@
 # Bug 373: a slow client's End-of-RIB could lack routes that new export rules allow
 
-**Open in part.** Since [the exact export](../exact-export.md), no marker comes before a route that only former rules kept back. What is left is that none comes while changes let more through than the client reads (`opening_changes_keep_markers_away`). What follows is about the export of 0.1.0.
+**Mended, up to a limit.** Since [the exact export](../exact-export.md), no marker comes before a route that only former rules kept back.
+
+## No marker among changes that let much through
+
+**Seen.** In `opening_changes_keep_markers_away`, a change every 2 s lets 400 KB through, and the clients read 200 KB in that time. With 36f4078c, three of four had no End-of-RIB after 180 s.
+
+**Cause.** A range that is brought to the present rules gains one quarter of its routes and loses another. So the table is whole only if all ranges get there under the same rules.
+That takes 1.2 MB, and an offer ended at 512 KiB. By the next one the rules had changed, and had yet to be compared.
+
+**Fix.** The rules cannot change inside a pull. So once at most 64 pages are awaited, they go in one offer with the marker, up to 4 MiB and the session's share of memory.
+The longest step was that size already. Until then a step of the backlog is cut at 64 KiB, so that the client asks again while the rules last.
+All four clients then had End-of-RIB 29, 31 and 31 s into the case. The control, whose changes hide nothing, took 26 s.
+
+**Cost.** Small changes wait behind that offer: 12 s in the case, and 42 s for 4 MiB at its rate. The marker is right under the rules of the moment when it is committed, and the client reads it that much later.
+Encoding the offer may take eight times the usual work of a step. All this needs two changes of export rules within one round of a first table or a refresh.
+
+**The limit.** Let each change let *R* bytes through that the client lacks, while it reads *r* between two changes, and *B* may be committed ahead of it. If *R* > *r* + *B*, what is committed is never a whole table under the rules in force.
+A marker must then wait, unless one of these is given up:
+
+| give up | why not |
+| --- | --- |
+| a bound on *B* | I9 |
+| the whole table | The marker would take routes away that the rules allow, which is the bug below. |
+| the present rules, by ending the table under former ones | The client would be announced routes long after a change has hidden them. |
+| withdrawing hidden routes before the rest is sent | This would work: the client would lack each route only once. But what it holds would be a union of rules, which a view cannot name, and views are in the hand-over format. |
+
+With `ROUTES=15000`, where 6 MB are lacking, no client had End-of-RIB after 180 s. [P3](../../docs/guarantees.md) states that limit.
+
+**Test.** The case, and `rules_that_let_more_through_than_a_peer_reads_keep_no_marker_away_if_the_rest_fits_its_share`.
+
+## In the export of 0.1.0
 
 **Who found it.** A tester of the fix of [bug 341](bug-341-changes-starve-a-slow-client.md), which caused it.
 

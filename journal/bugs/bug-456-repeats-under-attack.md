@@ -1,6 +1,8 @@
 # Bug 456: under attack, restarts and changes of policy, bystanders are sent routes twice
 
-**Open.** One of the fixes since `c5913ee` caused it, or made it far likelier.
+**The repeats went with [the exact export](../exact-export.md):** eight runs of the attack on 0.2 had none. The case still fails, for [bug 497](bug-497-growers-get-bystanders-closed.md), which has those runs.
+
+What follows is about 0.1.0. One of the fixes since `c5913ee` caused it, or made it far likelier.
 
 **Who found it.** The author, in the last run of the whole audit, which had not been run since those fixes began.
 

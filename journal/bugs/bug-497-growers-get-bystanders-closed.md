@@ -62,6 +62,27 @@ With both, the two attacks peaked at 243 and 285 MiB, and were over after 31 and
 **Left.** A joiner fetches up to a table for each client that lags with views of its own. A trace also showed that a lagging session takes one step for each trip through the journal,
 even while the encoder is idle: 42% of those offers were under 20 KB.
 With postponed floods, and a load average of 120 to 180 on 32 cores, growth took a node to 346 and 366 MiB, and the cluster did not settle within a minute.
-A sweep's least credit doubles after 8 s, also while floods are stopped. Whether that is the cause was not examined.
+
+**A trace of 0.2** (36f4078c). Five nodes and the audit had four cores of a machine with a load average of 90 to 190. The audit and its packet flood took 1.1 of them, and each node about half of one.
+A node's routing thread waited for a core at least as long as it ran.
+
+| | from the first restart to the end of the attack | settled within the audit's minute | peak of 320 MiB |
+| --- | --- | --- | --- |
+| as it is | 46, 55, 70 s | two of three | 270, 281, 283 |
+| with the trace | about 85 and 100 s | no | 312, 327 |
+| and the joiner looks each row up once, with overlapping cache misses | 96 s | no | 288 |
+| that, and stopped floods get credit every 4 s | 133 s | no, and honest input was held up, so P3 failed | 325 |
+| that lookup, and pieces of up to 1 MiB | 80 s | no | 304 |
+
+None of these runs had a repeat, or ended a bystander's session. No remedy is kept; [`long-pieces.patch`](../../experiments/long-pieces.patch) has the last row.
+
+- **The joiner fetches 150 to 200 MB for 35 to 60 MiB of old values.** Each of about ten lagging clients has hundreds of views of its own, and each view is sent as its difference from the present.
+  A donor gives 2 to 3 MB/s. Longer pieces only lengthened the round trip, from about 110 ms to as much as 450.
+- **The clients do not catch up while floods are stopped.** Each was sent only about 300 KB/s, so their views stayed.
+- **The node begins late.** It got its first copy 15 to 25 s after its start. By reading, it lacks the rules of a change that it missed, and stays out of service until all shards have left them.
+- **Routes grow into the room that old values still take.** A sweep's credit does double past the stop: old values rose from 16 to 34 MiB in 4 s. But routes fell from 123 to 101 MiB with that, and the process grew by only 7.
+  The budget was passed over the next 80 s, as the stopped floods' least credit took routes back to 123 MiB. Old values then had 46 to 60 MiB, where about 35 were left for them.
+
+**Not tried.** To send a view as its difference from a view that the joiner has, which changes the protocol and how moved routes are dated. To count old values beyond their room against the growers' share.
 
 **Test.** The audit's `all-at-once`, `repeats_under_attack.py`, and `exporting/overflow.rs`.
