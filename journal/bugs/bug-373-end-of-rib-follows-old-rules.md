@@ -28,7 +28,8 @@ A marker must then wait, unless one of these is given up:
 
 With `ROUTES=15000`, where 6 MB are lacking, no client had End-of-RIB after 180 s. [P3](../../docs/guarantees.md) states that limit.
 
-**Test.** The case, and `rules_that_let_more_through_than_a_peer_reads_keep_no_marker_away_if_the_rest_fits_its_share`.
+**Test.** The case, which `make test` runs. `rules_that_let_more_through_than_a_peer_reads_keep_no_marker_away_if_the_rest_fits_its_share` checks that the table is whole at such a marker.
+It does not guard the fix, as its peer gets a marker with short offers too.
 
 ## In the export of 0.1.0
 
