@@ -1,6 +1,6 @@
 # Bug 524: GoBGP ignored our withdrawal of a VPLS route
 
-Mended for peers that have `vpls_withdraw_first`. Without that key, GoBGP still keeps a block that another has replaced.
+Mended for peers that have `vpls_block_in_key`. Without that key, GoBGP still keeps a block that another has replaced.
 
 **How it showed.** RFC 4761 compares routes by route distinguisher, edge and block offset, so those are our key, and our withdrawal had zeros for the block's size and label base.
 GoBGP 3.10 matches by the whole NLRI, so it kept the route until its session ended. For the same reason it kept an old block beside the one that replaced it:
@@ -11,7 +11,8 @@ with only a label base changing, `interop-services` failed in its second round. 
 **What was taken out again.** d3911805 also withdrew a changed block just ahead of the new one, and GoBGP then held the right block. But a router that follows the RFC was without the route between those two messages,
 also when the best path moved to another PE. That narrows P2 for every correct client to suit one that is not.
 
-**The setting.** `vpls_withdraw_first` brings that back for the groups that ask. It is part of the VPLS update group's fingerprint, and of no other family's.
+**The setting.** `vpls_block_in_key` says that a peer matches by the whole NLRI. It is sent the new block, and then the old one's withdrawal, so it is never without a block.
+A first form withdrew ahead, which a wrongly marked router survives, but which left a gap against P2. The key is part of the VPLS update group's fingerprint, and of no other family's.
 It adds no state to a session: the old block comes from the peer's view, which a takeover and a hand-over carry already. Unlike d3911805, it withdraws a block only from the peers that hold it.
 
 **A block that is forgotten.** A stalled client's old values are shed, and a node may not know the rules under which a route was sent, or may have quarantined its old path.
@@ -20,7 +21,7 @@ If a VPLS route is then due to a peer with the key, its session ends with a Ceas
 **Other ways.**
 
 - The block as part of the key: a PE that changed only its labels would leave its old route with us.
-- The withdrawal after the announcement, as for other families: a router that follows the RFC would lose the new route.
+- The withdrawal after the announcement for all peers: a router that follows the RFC would lose the new route.
 - Never shedding VPLS values: slow clients that follow the RFC would be closed sooner, and the other two causes would remain.
 
 **Not covered.** On the way in we follow the RFC. A sender that announces a new block and only then withdraws the old one has withdrawn the route.

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """A VPLS label base changes before and after each node's death and a hand-over.
 
-A client with `vpls_withdraw_first` must have each old block withdrawn just ahead of the new one, and any other client never.
+A client with `vpls_block_in_key` must have each old block withdrawn just after the new one, and any other client never.
 """
 
 import os
 import struct
+from itertools import pairwise
 
 from common import STRATUS, Lab, attribute, config, update, wait_for
 from speakers import Speaker, run_lab, settle
@@ -13,7 +14,7 @@ from speakers import Speaker, run_lab, settle
 VPLS = (25, 65)
 KEY = bytes.fromhex("0011 0000fde800000006 0001 0001")
 USUAL = attribute(0x40, 1, b"\0") + attribute(0x40, 2, b"") + attribute(0x40, 5, struct.pack("!I", 100))
-PEER = '[[peer]]\naddress = "198.19.0.2"\ngroup = "clients"\nvpls_withdraw_first = true\n'
+PEER = '[[peer]]\naddress = "198.19.0.2"\ngroup = "clients"\nvpls_block_in_key = true\n'
 
 
 class Recorder(Speaker):
@@ -50,8 +51,9 @@ def check(lab: Lab) -> list[str]:
         change()
     lab.fault("upgrade")
     change()
+    replacements = [it for old, new in pairwise(blocks) for it in [(new, True), (old, False)]]
     claims = {
-        "a block was not withdrawn first": asks.heard == [(it, is_new) for it in blocks for is_new in (True, False)][:-1],
+        "an old block was not withdrawn after the new": asks.heard == [(blocks[0], True), *replacements],
         "the other client was not sent just each block": other.heard == [(it, True) for it in blocks],
         "a session has ended": not any(it.ended for it in (source, asks, other)),
     }

@@ -131,9 +131,9 @@ pub struct Group {
     pub default_routes: Vec<(bgp::Family, Arc<[u8]>)>,
     /// Each is sent its own VPN routes if those have ACCEPT_OWN (RFC 7611).
     pub accept_own: bool,
-    /// A replaced VPLS label block is withdrawn first. Turn it on for peers that take the block for part of
-    /// the key. It is off because any other peer would lack the route for a moment (bug 524 in the journal).
-    pub vpls_withdraw_first: bool,
+    /// A replaced VPLS label block is withdrawn. Turn it on for peers that take the block for part of
+    /// the key. It is off because any other peer would lose the route (bug 524 in the journal).
+    pub vpls_block_in_key: bool,
     /// The type codes of the attributes that its peers are never sent.
     pub withheld: Vec<u8>,
     /// The next hop of what they are sent.

@@ -135,7 +135,7 @@ fn group(
         private_as: PrivateAs::of(written, peer)?,
         default_routes: default_route::of(written, &of_default, parts.router)?,
         accept_own: written.accept_own.as_deref() == Some(&true),
-        vpls_withdraw_first: written.vpls_withdraw_first,
+        vpls_block_in_key: written.vpls_block_in_key,
         withheld: crate::policy::withheld(written),
         // We forward nothing, so not even eBGP peers get our address (RFC 7947 section 2.2.1).
         next_hop: written.next_hop.unwrap_or(NextHop::Keep),

@@ -361,9 +361,9 @@ pub(crate) struct Group {
     pub(crate) allowas_in: Option<At<u8>>,
     /// Send a VPN route back to the peer that announced it, if it has the community `accept-own` (RFC 7611).
     pub(crate) accept_own: Option<At<bool>>,
-    /// Withdraw a VPLS label block just ahead of the one that replaces it, for peers that would keep both, such as GoBGP.
+    /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
     #[serde(default)]
-    pub(crate) vpls_withdraw_first: bool,
+    pub(crate) vpls_block_in_key: bool,
     /// What goes in CLUSTER_LIST of the routes from these peers. Default: the router's.
     pub(crate) cluster_id: Option<At<Ipv4Addr>>,
     /// What becomes of private AS numbers in the paths that eBGP peers are sent. Default: "keep".

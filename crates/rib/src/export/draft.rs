@@ -27,8 +27,6 @@ use crate::{
 pub(super) type FormNumber = u32;
 /// What a withdrawal has instead.
 pub(super) const NO_FORM: FormNumber = FormNumber::MAX;
-/// That of a withdrawal which goes ahead of the announcements.
-pub(super) const WITHDRAWN_FIRST: FormNumber = NO_FORM - 1;
 
 /// The most that an UPDATE of withdrawals holds besides them.
 const WITHDRAWAL_OVERHEAD: usize = HEADER_LEN + 11;
@@ -264,8 +262,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
             (true, false) => 3,
         };
         let mut lists = std::mem::take(&mut self.lists);
-        let turn = |list: &List| 2 * stretch(list) + usize::from(list.form != WITHDRAWN_FIRST);
-        lists.sort_unstable_by_key(|list| (turn(list), list.readers, list.lines[0]));
+        lists.sort_unstable_by_key(|list| (stretch(list), list.readers, list.lines[0]));
         let (mut ends, mut routes) = ([out.len() as u32; 4], std::mem::take(&mut self.routes));
         let mut exceptions = SmallVec::<[(IpAddr, Range<u32>); 4]>::new();
         for section in lists.chunk_by(|a, b| (stretch(a), a.readers) == (stretch(b), b.readers)) {

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use super::{
     audience::{Audience, Audiences, Readers, Source},
     chunk::Chunk,
-    draft::{Draft, FormNumber, NO_FORM, WITHDRAWN_FIRST},
+    draft::{Draft, FormNumber, NO_FORM},
     parcel::Part,
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
     update_group::UpdateGroup,
@@ -287,7 +287,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.compare(key, old, new);
         let is_guess = !is_known && self.draft.len() > lines;
         self.draft.needless += usize::from(is_guess);
-        if after.withdraws_first() && self.terms.sending != Sending::Lacking {
+        if after.has_block_in_key() && self.terms.sending != Sending::Lacking {
             self.draft.lacks_block |= is_guess;
             self.withdraw_replaced_blocks(key, old, new);
         }
@@ -455,7 +455,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         }
     }
 
-    /// These go ahead of the announcements. Otherwise a peer that follows RFC 4761 would lose the new route.
+    /// Like all withdrawals these follow the announcements, so the peer always has a block (I8).
     #[cold]
     fn withdraw_replaced_blocks(
         &mut self,
@@ -464,10 +464,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         new: &[Offer<F::Payload>],
     ) {
         for held in old {
-            let withdrawal = Offer {
-                form: WITHDRAWN_FIRST,
-                ..held.withdrawal::<F>(key)
-            };
+            let withdrawal = held.withdrawal::<F>(key);
             for offer in new.iter().filter(|it| it.path_id == held.path_id) {
                 if F::in_withdrawal(key, offer.payload) != withdrawal.payload
                     && let Some(readers) = Readers::of_both(held.audience, offer.audience)

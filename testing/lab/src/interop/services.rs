@@ -104,7 +104,7 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     };
     let relays = Group {
         name: "relays".into(),
-        keys: "vpls_withdraw_first = true\n".into(),
+        keys: "vpls_block_in_key = true\n".into(),
         ..group.clone()
     };
     let groups = vec![group, changing, relays];

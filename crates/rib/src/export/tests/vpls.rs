@@ -145,15 +145,15 @@ fn the_source_of_a_new_block_loses_the_one_that_it_held() {
 
 /// Peers with odd numbers have the setting, and the others do not.
 fn bench_of_both_kinds() -> Bench {
-    Bench::new(config("", &["", "vpls_withdraw_first = true"].repeat(3)))
+    Bench::new(config("", &["", "vpls_block_in_key = true"].repeat(3)))
 }
 
 fn replacement(old: [u8; 5], new: [u8; 5]) -> [Sent; 2] {
-    [Sent::Withdraw(old.into()), Sent::Announce(new.into())]
+    [Sent::Announce(new.into()), Sent::Withdraw(old.into())]
 }
 
 #[test]
-fn bug_524_only_a_group_that_asks_has_a_replaced_block_withdrawn_first() {
+fn bug_524_only_a_group_that_asks_has_a_replaced_block_withdrawn() {
     let (mut bench, mut asks, mut other) = (bench_of_both_kinds(), vpls_peer(1), vpls_peer(2));
     let with_state = [&FIRST[..], &[1, 0, 8, 0x80]].concat();
     for payload in [&FIRST[..], &with_state] {
@@ -171,7 +171,7 @@ fn bug_524_only_a_group_that_asks_has_a_replaced_block_withdrawn_first() {
 }
 
 #[test]
-fn each_peer_has_the_block_withdrawn_first_that_it_holds_itself() {
+fn each_peer_has_the_block_withdrawn_that_it_holds_itself() {
     const THIRD: [u8; 5] = [0, 8, 4, 0x22, 0x21];
     let mut bench = bench_of_both_kinds();
     let [mut first, mut second, mut other] = [1, 3, 5].map(vpls_peer);
