@@ -60,7 +60,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | question | entries |
 | --- | --- |
 | How does a client that is slower than the churn get its End-of-RIB? | [end-of-rib](end-of-rib.md) |
-| How is a client served without a copy of what it holds? | [exact-export](exact-export.md), [merging-views](merging-views.md), [export](export.md), [update-groups](update-groups.md), [many-policies](many-policies.md) |
+| How is a client served without a copy of what it holds? | [exact-export](exact-export.md), [merging-views](merging-views.md), [export](export.md), [update-groups](update-groups.md), [many-policies](many-policies.md), [carrier](carrier.md) |
 | How does the Loc-RIB know what a route was, and what does that cost? | [loc-rib-views](loc-rib-views.md) |
 | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
 | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |

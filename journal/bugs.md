@@ -542,6 +542,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 810 | [a restore believed an outdated file](bugs/bug-810-restore-believes-an-outdated-file.md) | mended |
 | 811 | [a node with a chance stall was taken out together with a faulty one](bugs/bug-811-chance-stall-goes-with-a-faulty-node.md) | mended |
 | 812 | [a further cut takes the last copy, just after two nodes were taken out](bugs/bug-741-suspension-in-a-chain-of-cuts.md#bug-812-slower-cuts) | **open** |
+| 830 | [the lab gave a node with five cores four threads, not six](carrier.md#what-a-trace-showed) | mended |
+| 831 | [dozens of costly update groups hold input back in a burst](carrier.md#what-a-trace-showed) | **open** |
+| 832 | [comparing like update groups grows with their square](carrier.md#what-a-trace-showed) | **open** |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 
