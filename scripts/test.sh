@@ -40,6 +40,8 @@ cores_per_scenario=8
 
 # Everything is built once, so the compiler's incremental state would only fill the disk.
 export CARGO_INCREMENTAL=0
+# A plain `cargo test` draws fresh seeds for the property tests.
+export PROPTEST_RNG_SEED=1
 
 logs=target/test-logs
 rm -rf "$logs"
