@@ -1,7 +1,8 @@
 # Where a burst waits between sites
 
 **The problem.** `kestrel-sites` had a `burst` p99 of [888 ms at a407dad2, and 465 at bc515307](speed-as-deployed.md), in one run each. The target is 250 ms, and the roofline 90.
-A trace found three waits. [Two are mended](#at-full-size), by more barriers and fallbacks between sites. The third, for credit, comes when nodes are short of processors, and is not.
+A trace found three waits. [Two are mended](#at-full-size), by more barriers and fallbacks between sites. The third, for credit, comes when nodes are short of processors.
+[A second trace](#a-second-trace) found four rules that then make things worse. Two are bugs, with [a patch](../experiments/far-stalls.patch) that came too late for 0.2.
 
 ## Method
 
@@ -86,6 +87,66 @@ With trips of over 200 ms it parked 1.3 and 0.5% of input, and the longest delay
 | 722 | 181; 18 | 359; 143 |
 | 723 | 427; 299 | 220; 78 |
 
+## A second trace
+
+[Whole runs](figures-of-0.2.md#targets) of f527f505 had a p99 of 324 to 1,055 ms. [Another patch](../experiments/far-credit-trace.patch) also traces the links' credit, shared streams and the peers' sockets.
+These runs had 22 vCPUs at a raised priority, beside other work with a load of 80 to 240. Each figure is one burst of 80,000 updates a second over 400,000 prefixes, and rows took turns within a run.
+
+**f527f505 is in effect, and gains where nodes keep up.** The lab delays the links before any node starts, and the nodes measure a distance of 21 ms. With 9 nodes and 300 clients, trips take 100 to 120 ms (seed 8503):
+
+| | p99, ms | longest, ms | holds |
+| --- | --- | --- | --- |
+| without f527f505 | 444, 368, 400 | 1,081-1,229 | 7, 10, 3 |
+| with it | 177, 212, 166 | 327-416 | 0 |
+| and 216 fallbacks | 176, 180, 193 | 357-378 | 0 |
+| or the fix of bug 851 | 161, 182, 179 | 329-405 | 0, 2, 0 |
+
+The 177 ms are of the run's first burst, so nothing needs to warm up.
+
+### Slow nodes
+
+With 12 nodes and 750 clients, a routing thread is about 90% busy, and trips take 240 to 310 ms. Three rules then add to the delay.
+
+1. **A peer's credit decays** from 230 KB to under 100 KB within 6 s, and input that waits for its commit takes 30 to 50 KB of that. [A patch](../experiments/far-credit.patch) lets the least rate of churn grow with the distance, as the first credit does.
+   A table keeps the old least rate, and the longest queue of 250 ms still binds both.
+2. **A parked route waited for all 150 barriers:** [bug 851](bugs/bug-851-parked-route-waits-for-seconds.md).
+3. **A busy standby looks like a narrow link.** Its late acknowledgements cut the journal's credit. Passes then back up, which ends shared streams, and every client costs journal records again.
+   The same patch lets a far link queue for two round trips, still within 25 to 50 ms. At 20 ms that is 40 ms in place of 25.
+
+| seed 8503; each row adds to the last | p99, ms | longest, s | parked input, % | holds | streams ended by a full link |
+| --- | --- | --- | --- | --- | --- |
+| f527f505 | 1,460, 1,067, 583 | 3.3, 2.8, 1.9 | 2.9, 1.6, 0.1 | 19, 7, 1 | 215, 181, 196 |
+| the least rate | 771, 860, **1,128** | 3.2, 1.9, 3.5 | 0.4, 1.4, 0.2 | 4, 7, 8 | 283, 169, 341 |
+| bug 851 | 719, 501, 783 | 3.1, 1.6, 2.4 | 0, 0.1, 0 | 6, 10, 2 | 220, 263, 338 |
+| the link's queue | 684, 502, 631 | 1.3, 1.5, 1.4 | 0.1, 0, 0.1 | 17, 15, 12 | 112, 86, 180 |
+
+The least rate's own gain is the least certain. Under seed 8504 it had 424 and 366 ms, against 373 and 452.
+The first credit as a floor for churn had 583 and 380 ms, against 956 and 1,659, but no queue would ever lower that.
+A floor of 400 KB for every link had 775 and 588 ms in that run, and would flood a narrow card.
+
+**That patch was not taken.** Several peers that churn too fast would reach the queue of 250 ms sooner, and a full link of 13 to 50 ms would queue up to 25 ms longer.
+Its only whole run at full size, with both bugs' fixes and an unrelated trace, had a load of 10.4 s and a burst's p99 of **1,863 ms** (seed 85103), which is worse than every published run.
+That machine ran nothing else, but its vCPUs waited 77 s for the host, and no run of the unchanged program finished beside it.
+
+**Not taken:** passes 15 ms apart, with half as many rounds. At full size that had 1,246 ms against 2,014 to 3,410, in one burst. It would delay single changes, which only just meet their target.
+
+### The load
+
+In two of three loads at full size on 8 to 10 cores, the log stood still for over a second: [bug 850](bugs/bug-850-far-log-stalls.md).
+
+| seed | before: load, s; longest commit, ms | with the fix |
+| --- | --- | --- |
+| 8502 | 11.7; 1,935 | |
+| 8521 | 11.3; 375 | 12.4; 425 |
+| 8522 | 12.6; 1,836 | 10.9; 342 |
+
+Under seed 8502 the last 4 s had no input from the two largest peers. They went to deciding the postponed routes, with trips of 240 to 300 ms.
+
+### The loss of a site
+
+With 16 nodes and 200 clients, the p99 around the loss was 526, 865 and 469 ms. The log stands still for 230 ms. A session whose journal has stalled takes that for a narrow link:
+in one trace its window's reach fell from 1 MB to 23 KB, and took 0.4 s to grow back. That is unchanged. A floor of 64 KiB for the links' credit did not shorten the stall.
+
 ## The same switches in one room
 
 None of these was taken. All are `kestrel` on 16 nodes, on the same machine.
@@ -118,6 +179,7 @@ against 75 with one thread and 34 with two. A node with two cores therefore keep
 
 ## Wrong guesses
 
+- That whole runs never reached f527f505, because the distance is the shortest round trip ever.
 - That more patience alone would do. The routes are then parked for longer: the longest delay was 3.9 s.
 - That the least rate is twice what an upstream needs in the burst. That left out the charge for each UPDATE.
 - That more credit alone would do. With a floor of twice the first credit and trips of 300 ms, the p99 was 2.3 s. The busiest peer had credit, but its window was shut in nearly every tick, for a reason that was not traced.
@@ -127,4 +189,4 @@ against 75 with one thread and 34 with two. A node with two cores therefore keep
 - No commit was shown to have made the burst slower. One program ranged from 392 to 1,858 ms here, so two single runs may differ by chance. Nothing was bisected.
 - With 1,200 signed clients on separate machines, the p99 was 1.4 to 2.4 s with processors to spare. That points at sending, which these runs hardly load.
 - Credit cannot tell a slow node from a queue, so a cluster that is short of processors throttles churn that it might have carried.
-- `site-lost`, `load`, the lone update's 4½ round trips, and the late delays after a death on 5 nodes were not traced.
+- The lone update's 4½ round trips, and the late delays after a death on 5 nodes were not traced.
