@@ -114,3 +114,38 @@ A rollback keeps `address` and `second_address`, but brings back an old `api`, w
 | `list.txt`: `chain_of_cuts_stalls_all` is open, under bug 741 | **Weaker.** It can no longer fail a run, so it does not guard bug 280's fix either. The known issues list this regression. |
 
 **Not tried.** More than five nodes; a count of a route's fallbacks, which no metric gives; cuts between distant zones, as `heal` also ends the delay; a wrong `second_address`; a restore with an unconfirmed change and other addresses.
+
+## After the pings, the VPLS blocks and the faster searches
+
+A reviewer who wrote none of them checked the changes from 36f4078c to 0b22bb85. **No run showed a lost session, a lost route or a wrong answer that they caused.**
+Up to seven labs shared six cores at a load average of 50 to 130, so no time is a measurement. Scripts marked * were not kept.
+
+| promise | checked by, with seeds | result |
+| --- | --- | --- |
+| P1 to P4 through one-way cuts, pauses, and a cut followed by the death of either end | 88003* (three nodes), 88008* (five); `chain_of_cuts_stalls_all`; `far_zones_keep_one_order` 88011; `history` 88013 | held; no cut alone suspended a node in the first two |
+| With `vpls_block_in_key`, exactly the right blocks and no gap: ADD-PATH, RT-constrain, two PEs, blocks that return, lag and faults | `memberships_at_random`* with blocks, 88002 and 88009. Without the key, 88007 fails. | held over 9,710 replacements |
+| The same while stalled through 12 changes of policy, three deaths and a hand-over; a Cease beyond the budget* | 4,000 blocks; 9,000 on 256 MiB | held; 7 of 12 got the Cease, and 5 ended right |
+| Twelve searches, `show peer` and `config diff` agree with a model, as do random prefix terms on import and export* | 88001 (256 MiB), 88006 (16 GiB): 41,000 paths, crowded shards, hundreds of paths to some prefixes, each node's death | 64 answers of 64, and the client's table |
+| No early End-of-RIB | `opening_changes_keep_markers_away`* with a record of routes, 88004 and 88010 (a death); `output_is_exact` 88012 | held; each client lacked just one whole quarter |
+| P1 to P4 between sites | `far_flaps_keep_promises` 88005, 88015; `ZONES=3 floods_keep_promises` 88016 | held; withdrawals took up to 4.0 s |
+| Equal or merely full NICs take no node out | `NODE=all narrow_card`; `full_wide_card`; `narrow_paced_takeover`; 88014*, which narrows all NICs under refreshes | held |
+
+**Failures.**
+
+- **Bug 880: 36f4078c and 0b22bb85 both say 0.2.0 and protocol 13, but cannot share a cluster.** 33722ecc added a field to the heartbeat. A restarted node with the new program links, logs `ignoring a message that makes no sense`, and the cluster never settles.
+  `wait --redundant` does not return, the other nodes do not stop on SIGTERM, and no session had ended after 95 s. A hand-over from the older program to the newer held. This matters only if a build with the earlier version 13 is in use.
+- **Bug 812 is older than the pings.** With the chain's cuts 0.10 to 0.17 s apart*, two of 12 sessions timed out in 8 runs of 30, and in 5 of 30 with 36f4078c beside them. The three logs that we read show the same removals. So few runs cannot tell the rates apart.
+- Two first runs with stalled VPLS clients were our mistakes: one changed policy on the silent cluster, and in the other the source was closed for overfilling the budget.
+
+| changed test | verdict |
+| --- | --- |
+| Bug 135's story | It drops no rate, and any other failure still fails it. But it expects one removal in any run, so it does not guard the four rates that now pass. |
+| Bug 524's test | Stricter, but of another promise: a Cease with the key. Without the key it now asserts the zero block that it used to call the bug. |
+| `interop-services` | Stricter: the block now changes. Its relay has the key, so it no longer tries the default. |
+| The detector's tables | As strict. Older rows assume that the pings are over, and two rows are new. |
+| Bug 373's case | Stricter: unchanged, and it must now pass. It looks only for the marker, so an early one is left to the test in `rules.rs`. |
+| Bug 210's row, with 2,500 terms | The same judge and a heavier policy. We did not see it fail without that bug's fix. |
+| 6c194105 | It matches `Threads::for_cores`. Figures with five cores a node are not comparable across it. |
+
+**Not tried.** The simulator and unit tests; more than five nodes; shared loss (79a48676 was only read); a real fast NIC; a full table; GoBGP itself; setting `vpls_block_in_key` on a live session;
+prefix terms on VPN, EVPN or flowspec routes; searches between sites. The judge of 88002 and 88009 looks for gaps only at clients without ADD-PATH.
