@@ -117,7 +117,7 @@ A rollback keeps `address` and `second_address`, but brings back an old `api`, w
 
 ## After the pings, the VPLS blocks and the faster searches
 
-A reviewer who wrote none of them checked the changes from 36f4078c to 0b22bb85. **No run showed a lost session, a lost route or a wrong answer that they caused.**
+A second reader who wrote none of them checked the changes from 36f4078c to 0b22bb85. **No run showed a lost session, a lost route or a wrong answer that they caused.**
 Up to seven labs shared six cores at a load average of 50 to 130, so no time is a measurement. Scripts marked * were not kept.
 
 | promise | checked by, with seeds | result |
@@ -133,7 +133,7 @@ Up to seven labs shared six cores at a load average of 50 to 130, so no time is 
 **Failures.**
 
 - **Bug 880: 36f4078c and 0b22bb85 both say 0.2.0 and protocol 13, but cannot share a cluster.** 33722ecc added a field to the heartbeat. A restarted node with the new program links, logs `ignoring a message that makes no sense`, and the cluster never settles.
-  `wait --redundant` does not return, the other nodes do not stop on SIGTERM, and no session had ended after 95 s. A hand-over from the older program to the newer held. This matters only if a build with the earlier version 13 is in use.
+  `wait --redundant` does not return, the other nodes do not stop on SIGTERM, and no session had ended after 95 s. A hand-over from the older program to the newer held. The protocol is now 14, so the two refuse to link, and say why.
 - **Bug 812 is older than the pings.** With the chain's cuts 0.10 to 0.17 s apart*, two of 12 sessions timed out in 8 runs of 30, and in 5 of 30 with 36f4078c beside them. The three logs that we read show the same removals. So few runs cannot tell the rates apart.
 - Two first runs with stalled VPLS clients were our mistakes: one changed policy on the silent cluster, and in the other the source was closed for overfilling the budget.
 

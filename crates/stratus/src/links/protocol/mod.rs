@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 13,
-    oldest: 13,
+    version: 14,
+    oldest: 14,
 };
 
 impl Protocol {
