@@ -100,9 +100,9 @@ impl Credit {
     /// Says that it is one of so many `links` that start together, and whose queues then add up.
     /// Each may have earned the whole card while it had that to itself. So if the card has lately
     /// proved narrow, a link that has run dry starts again with its share.
-    pub fn fan_out(&mut self, links: usize, flight_bytes: usize, now: Instant) {
+    pub fn fan_out(&mut self, links: usize, busy_bytes: usize, now: Instant) {
         self.usual_bytes = (USUAL_FAN_OUT_BYTES / links).clamp(LEAST_BYTES, USUAL_BYTES);
-        if flight_bytes == 0 && self.overshot_at.is_some_and(|at| now < at + RECENT) {
+        if busy_bytes == 0 && self.overshot_at.is_some_and(|at| now < at + RECENT) {
             self.bytes = self.bytes.min(self.usual_bytes);
         }
     }

@@ -237,7 +237,7 @@ impl Pipes {
             if let Some(mark) = pipe.echo.take() {
                 send(to, Header::Echo(mark).encode(0).into());
             }
-            pipe.credit.fan_out(links, pipe.marked_bytes, now);
+            pipe.credit.fan_out(links, pipe.busy_bytes(), now);
             pipe.credit.pass_time(pipe.marked_bytes, now);
             if std::mem::take(&mut pipe.wants_probe) {
                 let mut probe = Header::Probe.encode(PROBE_BYTES);
@@ -269,6 +269,13 @@ impl Pipes {
 impl Pipe {
     fn unanswered_since(&self) -> Option<Instant> {
         (self.inherited_stall).or(self.marks.front().map(|(_, _, sent)| sent.at))
+    }
+
+    /// What is in flight, or has found no credit. A far link's echoes can all come at once, which
+    /// leaves nothing in flight although it has not run dry.
+    fn busy_bytes(&self) -> usize {
+        let held_up = self.waiting.front().filter(|(_, since)| since.is_some());
+        self.marked_bytes + held_up.map_or(0, |(parcel, _)| parcel.bytes)
     }
 
     fn has_credit(&self) -> bool {
@@ -357,6 +364,19 @@ mod tests {
             assert!(a.send(B, Parcel::new(segments)));
         }
         assert!(carry(&mut a, &mut b, Instant::now()) == lengths.map(counting));
+    }
+
+    /// Bug 850.
+    #[test]
+    fn a_far_link_with_a_backlog_earns_credit_after_one_late_echo() {
+        let (mut a, mut b, mut now) = (Pipes::default(), Pipes::default(), Instant::now());
+        a.send(B, Parcel::new([counting(4 << 20)]));
+        for round_trip_ms in [20, 80].into_iter().chain([20; 8]) {
+            (flushed(&mut a, now).iter()).for_each(|it| _ = b.receive(A, it, now));
+            now += std::time::Duration::from_millis(round_trip_ms);
+            (flushed(&mut b, now).iter()).for_each(|it| _ = a.receive(B, it, now));
+        }
+        assert_eq!(a.waiting_since(B), None);
     }
 
     #[test]
