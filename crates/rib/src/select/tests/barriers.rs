@@ -547,3 +547,18 @@ fn distance_allows_more_fallbacks_but_only_small_ones() {
         assert!(has_passed(&owner, to));
     }
 }
+
+/// Bug 851.
+#[test]
+fn a_route_that_is_out_of_fallbacks_has_only_the_patience_of_one_room() {
+    let (mut owner, from, to) = with_one_path();
+    owner.shards.set_patience(30, 5);
+    let held_at = (1..200).find(|&barrier| {
+        barrier_with(&mut owner, to, |owner| {
+            owner.send(&from, to, Some(&through(&[100 + barrier])));
+        });
+        owner.shards.wants_hold() && owner.shards.flappers().count() == 1
+    });
+    assert_eq!(fallbacks(&owner, to), 80);
+    assert!(matches!(held_at, Some(80..=85)), "{held_at:?}");
+}
