@@ -545,8 +545,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 830 | [the lab gave a node with five cores four threads, not six](carrier.md#what-a-trace-showed) | mended |
 | 831 | [dozens of costly update groups hold input back in a burst](carrier.md#what-a-trace-showed) | **open** |
 | 832 | [comparing like update groups grows with their square](carrier.md#what-a-trace-showed) | **open** |
-| 850 | [between sites, one late echo stops the log for over a second](bugs/bug-850-far-log-stalls.md) | **open** |
-| 851 | [between sites, a route that is out of fallbacks stays frozen for seconds](bugs/bug-851-parked-route-waits-for-seconds.md) | **open** |
+| 850 | [between sites, one late echo stops the log for over a second](bugs/bug-850-far-log-stalls.md) | mended |
+| 851 | [between sites, a route that is out of fallbacks stays frozen for seconds](bugs/bug-851-parked-route-waits-for-seconds.md) | mended |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 

@@ -2,7 +2,7 @@
 
 **The problem.** `kestrel-sites` had a `burst` p99 of [888 ms at a407dad2, and 465 at bc515307](speed-as-deployed.md), in one run each. The target is 250 ms, and the roofline 90.
 A trace found three waits. [Two are mended](#at-full-size), by more barriers and fallbacks between sites. The third, for credit, comes when nodes are short of processors.
-[A second trace](#a-second-trace) found four rules that then make things worse. Two are bugs, with [a patch](../experiments/far-stalls.patch) that came too late for 0.2.
+[A second trace](#a-second-trace) found four rules that then make things worse. Two were bugs, and are fixed.
 
 ## Method
 

@@ -5,6 +5,6 @@
 **The cause.** f527f505 gave a route 80 fallbacks and 150 barriers between sites. On slow nodes the hottest routes use up the fallbacks long before the barriers.
 Such a route is parked, so no client hears of its changes, and it still waited for all its barriers before it asked for an ACK pause.
 
-**The fix** is in [a patch](../../experiments/far-stalls.patch), with its test, and not in the product. Distance gives a parked route no further barriers.
+**The fix.** Distance gives a parked route no further barriers.
 
 **The test** is `a_route_that_is_out_of_fallbacks_has_only_the_patience_of_one_room` in `select/tests/barriers.rs`. [Figures](../far-bursts.md#slow-nodes).
