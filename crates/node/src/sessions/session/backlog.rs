@@ -74,7 +74,8 @@ impl Backlog {
         self.latest[0].div_ceil(self.latest[1].max(1))
     }
 
-    fn is_large(&self) -> bool {
+    /// Whether the peer is announcing, withdrawing or replacing a table.
+    pub(super) fn is_large(&self) -> bool {
         self.trend >= NEW_ROUTES || self.trend <= -WITHDRAWALS || self.replaced >= REPLACEMENTS
     }
 
