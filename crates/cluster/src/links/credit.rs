@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use crate::timing::RECENT;
 
-/// The queue that a full link is allowed to build. A far link's delay varies more, so it gets one
-/// round trip within these limits.
+/// The queue that a full link is allowed to build. A far link's delay varies more, so it gets two
+/// round trips within these limits.
 const LEAST_QUEUE: Duration = Duration::from_millis(25);
 const MOST_QUEUE: Duration = Duration::from_millis(50);
 
@@ -181,7 +181,7 @@ impl Credit {
     }
 
     fn queue_time(&self) -> Duration {
-        self.shortest.clamp(LEAST_QUEUE, MOST_QUEUE)
+        (self.shortest.saturating_mul(2)).clamp(LEAST_QUEUE, MOST_QUEUE)
     }
 
     /// The round trip of a full link.
@@ -298,6 +298,20 @@ mod tests {
         };
         assert_eq!([left_after(0, 40), left_after(0, 60)], [2, 1]);
         assert_eq!([left_after(40, 600), left_after(40, 700)], [2, 1]);
+    }
+
+    #[test]
+    fn a_far_link_keeps_its_credit_while_the_other_end_is_30_ms_late() {
+        for (round_trip_ms, keeps) in [(0, false), (20, true)] {
+            let (mut credit, mut at) = (Credit::default(), Instant::now());
+            for late_ms in [0].into_iter().chain([30; 20]) {
+                let flight_bytes = credit.bytes().min(USUAL_BYTES);
+                let back = at + Duration::from_millis(round_trip_ms + late_ms);
+                credit.handle_ack(FRAME, Sent { at, flight_bytes }, back);
+                at = back;
+            }
+            assert_eq!(credit.bytes() >= USUAL_BYTES, keeps);
+        }
     }
 
     #[test]
