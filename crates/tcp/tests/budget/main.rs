@@ -1,5 +1,6 @@
 //! Many connections behind one link, on virtual time, with paths that a namespace cannot imitate.
 
+mod busy;
 mod far;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -134,6 +135,10 @@ struct World {
     /// The queue is in our own card, and not in a switch, so the kernel tells of it.
     is_in_card: bool,
     has_refused: bool,
+    /// Our thread reads ACKs when a step of this length begins, and its frames leave when that ends.
+    step_time: Duration,
+    step_ends: Instant,
+    step_frames: Vec<(usize, Transmit)>,
     /// By when each leaves the link.
     queue: BTreeMap<Instant, (usize, Transmit)>,
     longest_queue: Duration,
@@ -167,6 +172,9 @@ impl World {
             queue_limit,
             is_in_card: false,
             has_refused: false,
+            step_time: Duration::ZERO,
+            step_ends: now,
+            step_frames: Vec::new(),
             queue: BTreeMap::new(),
             longest_queue: Duration::ZERO,
             sent_bytes: 0,
@@ -197,6 +205,13 @@ impl World {
                 self.clients[client].receive(&frame, &mut self.rng, now);
             }
         }
+        if now < self.step_ends {
+            return;
+        }
+        for (client, frame) in std::mem::take(&mut self.step_frames) {
+            self.enqueue(client, frame);
+        }
+        self.step_ends = now + self.step_time;
         for client in &mut self.clients {
             if Some(now) < client.lies_until {
                 let mut ack = client.theirs.abort();
@@ -231,7 +246,12 @@ impl World {
         for client in order {
             let (ours, mut frames) = (&mut self.clients[client].ours, Vec::new());
             self.budgets[thread].serve(ours, 128 << 10, now, |it| frames.push(it));
-            frames.into_iter().for_each(|it| self.enqueue(client, it));
+            for frame in frames {
+                match self.step_time.is_zero() {
+                    true => self.enqueue(client, frame),
+                    false => self.step_frames.push((client, frame)),
+                }
+            }
         }
     }
 
