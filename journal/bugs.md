@@ -549,5 +549,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 851 | [between sites, a route that is out of fallbacks stays frozen for seconds](bugs/bug-851-parked-route-waits-for-seconds.md) | mended |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
+| 880 | [two programs with different heartbeats had one protocol version](last-check-of-0.2.md#after-the-pings-the-vpls-blocks-and-the-faster-searches) | mended |
+| 881 | [a removal is still refused after a partition has healed](last-check-of-0.2.md#the-final-program) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

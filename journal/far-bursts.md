@@ -107,11 +107,11 @@ The 177 ms are of the run's first burst, so nothing needs to warm up.
 
 With 12 nodes and 750 clients, a routing thread is about 90% busy, and trips take 240 to 310 ms. Three rules then add to the delay.
 
-1. **A peer's credit decays** from 230 KB to under 100 KB within 6 s, and input that waits for its commit takes 30 to 50 KB of that. [A patch](../experiments/far-credit.patch) lets the least rate of churn grow with the distance, as the first credit does.
+1. **A peer's credit decays** from 230 KB to under 100 KB within 6 s, and input that waits for its commit takes 30 to 50 KB of that. ba652dd5 lets the least rate of churn grow with the distance, as the first credit does.
    A table keeps the old least rate, and the longest queue of 250 ms still binds both.
 2. **A parked route waited for all 150 barriers:** [bug 851](bugs/bug-851-parked-route-waits-for-seconds.md).
 3. **A busy standby looks like a narrow link.** Its late acknowledgements cut the journal's credit. Passes then back up, which ends shared streams, and every client costs journal records again.
-   The same patch lets a far link queue for two round trips, still within 25 to 50 ms. At 20 ms that is 40 ms in place of 25.
+   0ed6372b lets a far link queue for two round trips, still within 25 to 50 ms. At 20 ms that is 40 ms in place of 25.
 
 | seed 8503; each row adds to the last | p99, ms | longest, s | parked input, % | holds | streams ended by a full link |
 | --- | --- | --- | --- | --- | --- |
@@ -124,8 +124,8 @@ The least rate's own gain is the least certain. Under seed 8504 it had 424 and 3
 The first credit as a floor for churn had 583 and 380 ms, against 956 and 1,659, but no queue would ever lower that.
 A floor of 400 KB for every link had 775 and 588 ms in that run, and would flood a narrow card.
 
-**That patch was not taken.** Several peers that churn too fast would reach the queue of 250 ms sooner, and a full link of 13 to 50 ms would queue up to 25 ms longer.
-Its only whole run at full size, with both bugs' fixes and an unrelated trace, had a load of 10.4 s and a burst's p99 of **1,863 ms** (seed 85103), which is worse than every published run.
+**Both were taken,** after [whole runs in turns](figures-of-0.2.md#the-last-five-changes). Their price: several peers that churn too fast reach the queue of 250 ms sooner, and a full link of 13 to 50 ms queues up to 25 ms longer.
+An earlier whole run at full size, with both bugs' fixes and an unrelated trace, had a load of 10.4 s and a burst's p99 of **1,863 ms** (seed 85103), which is worse than every published run.
 That machine ran nothing else, but its vCPUs waited 77 s for the host, and no run of the unchanged program finished beside it.
 
 **Not taken:** passes 15 ms apart, with half as many rounds. At full size that had 1,246 ms against 2,014 to 3,410, in one burst. It would delay single changes, which only just meet their target.

@@ -14,6 +14,8 @@ One unrecorded run warmed it. Seeds were new, and every run is in [results.jsonl
 The short scenarios had been run before, at d8792863. Where the latest commit has fewer than three runs, the page also shows the earlier ones.
 So a row's spread includes that between machines, and between commits. `kestrel` itself was not run again at 9b32250d.
 
+The sections up to [the last five changes](#the-last-five-changes) describe those three sittings.
+
 ## In turns with 0.1 and the first version
 
 These are our medians over theirs, so less than 1 is better. Losses are bold. Both ran under 0.1's lab, which takes more processor time than ours.
@@ -97,3 +99,26 @@ The only misses for the busiest upstream's node, and for bystanders of an announ
 - `blackout`, which has no time to measure, and `kestrel` on three nodes.
 - A third run of `many-policies` and `services-kill`.
 - A second run of `kestrel-flap`, `kestrel-talking`, `kestrel-grow`, `kestrel-rolling`, `eighty-feeds`, the idle cluster, `services-large`, `beyond` and `limit`.
+
+## The last five changes
+
+81c2bd7e took turns with the code of 7e6f84ba, before the protocol's number was raised, on seeds 71000 to 71002. All twelve runs kept the promises.
+Of the five changes, only the larger steps for a fast NIC and the fix of bug 850 act in one room. [The second trace](far-bursts.md#a-second-trace) times the four for sites one by one.
+
+| | before | after |
+| --- | --- | --- |
+| `kestrel`: load, s | 5.81, 4.24, 4.62 | 4.17, **4.51**, 4.14 |
+| full table to all clients, s | 2.33, 2.20, 2.29 | 1.97, 1.80, 1.81 |
+| skewed burst, p99, ms | 45, 22, 34 | 24, 21, 26 |
+| even burst, p99, ms | 29, 25, 38 | 24, 24, 24 |
+| withdraw, s | 6.34, 5.77, 6.30 | 5.25, 5.08, 5.26 |
+| announce, s | 4.84, 4.64, 4.60 | 4.11, 3.96, 4.07 |
+| peak memory, MiB | 390, 381, 385 | **403, 390, 397** |
+| `kestrel-sites`: load, s | 11.6, 11.1, 9.9 | 10.5, 10.1, **10.1** |
+| single changes, p99, ms | 111, 110, 108 | **113**, 108, **110** |
+| burst, p99, ms | 376, 299, 1,398 | 231, 198, 260 |
+| loss of a site, p99, ms | 918, 563, 614 | 790, 445, 507 |
+| the vCPUs' wait for the host, s | 10, 5, 23 | 2, 2, 3 |
+
+Losses are bold. The older program waited longer for the host in every turn, which may explain the gain in one room's bursts and load.
+The gain in tables and flaps is outside the range of all earlier runs on this page.

@@ -117,7 +117,7 @@ A rollback keeps `address` and `second_address`, but brings back an old `api`, w
 
 ## After the pings, the VPLS blocks and the faster searches
 
-A second reader who wrote none of them checked the changes from 36f4078c to 0b22bb85. **No run showed a lost session, a lost route or a wrong answer that they caused.**
+A second reader who wrote none of them checked the changes from 36f4078c to 7e6f84ba, before the protocol's number was raised. **No run showed a lost session, a lost route or a wrong answer that they caused.**
 Up to seven labs shared six cores at a load average of 50 to 130, so no time is a measurement. Scripts marked * were not kept.
 
 | promise | checked by, with seeds | result |
@@ -132,7 +132,7 @@ Up to seven labs shared six cores at a load average of 50 to 130, so no time is 
 
 **Failures.**
 
-- **Bug 880: 36f4078c and 0b22bb85 both say 0.2.0 and protocol 13, but cannot share a cluster.** 33722ecc added a field to the heartbeat. A restarted node with the new program links, logs `ignoring a message that makes no sense`, and the cluster never settles.
+- **Bug 880: both programs said 0.2.0 and protocol 13, but could not share a cluster.** 33722ecc added a field to the heartbeat. A restarted node with the new program links, logs `ignoring a message that makes no sense`, and the cluster never settles.
   `wait --redundant` does not return, the other nodes do not stop on SIGTERM, and no session had ended after 95 s. A hand-over from the older program to the newer held. The protocol is now 14, so the two refuse to link, and say why.
 - **Bug 812 is older than the pings.** With the chain's cuts 0.10 to 0.17 s apart*, two of 12 sessions timed out in 8 runs of 30, and in 5 of 30 with 36f4078c beside them. The three logs that we read show the same removals. So few runs cannot tell the rates apart.
 - Two first runs with stalled VPLS clients were our mistakes: one changed policy on the silent cluster, and in the other the source was closed for overfilling the budget.
@@ -149,3 +149,10 @@ Up to seven labs shared six cores at a load average of 50 to 130, so no time is 
 
 **Not tried.** The simulator and unit tests; more than five nodes; shared loss (79a48676 was only read); a real fast NIC; a full table; GoBGP itself; setting `vpls_block_in_key` on a live session;
 prefix terms on VPN, EVPN or flowspec routes; searches between sites. The judge of 88002 and 88009 looks for gaps only at clients without ADD-PATH.
+
+## The final program
+
+These ran on 7e6f84ba, or on its code before the protocol's number was raised.
+
+- **Bug 881.** The simulator's seed 97001135 fails. Two seconds after a full partition heals, ingress fails over on two of three nodes, as peers were not heard. Removing the third is then refused for longer than the 30 s that the simulator allows.
+  No session or route is lost. The likely cause is the minute of distrust from [bug 434](bugs/bug-434-drain-to-racks-on-trial.md). The seed is an expected failure.

@@ -141,7 +141,7 @@ In its first two runs the host took 4 to 26 s of processor time from each burst,
 | --- | --- | --- |
 | unchanged | 291, 1,390, 898 | 3,383, 1,382, 519 |
 | [the NIC is trusted with what has lately left it](../experiments/trust-a-fast-card.patch) | | 3,656, 1,369, 340 |
-| [a NIC that empties between two steps keeps what it has earned](../experiments/card-faster-than-steps.patch) | 255, 1,558, 1,016 | 1,348, 1,328, 251 |
+| a NIC that empties between two steps keeps what it has earned (7e6f84ba, [taken for unsigned tables](figures-of-0.2.md#the-last-five-changes)) | 255, 1,558, 1,016 | 1,348, 1,328, 251 |
 | that, and the thread's last two steps do not count as a queue | 328, 1,158, 894 | |
 | that NIC, and four times the least rate of input | 281, 2,417, 1,176 | |
 | that rate, no limit for the NIC, a fixed window of 16 MB, and no stream ended for a full link | **115, 497, 358** | |
