@@ -121,4 +121,7 @@ Of the five changes, only the larger steps for a fast NIC and the fix of bug 850
 | the vCPUs' wait for the host, s | 10, 5, 23 | 2, 2, 3 |
 
 Losses are bold. The older program waited longer for the host in every turn, which may explain the gain in one room's bursts and load.
-The gain in tables and flaps is outside the range of all earlier runs on this page.
+The gain in tables and flaps is outside the range of the runs at fb308426 too.
+
+`kestrel-kill`, the signed load and the upgrade then ran at 7e6f84ba, on seeds 72001 to 72003, with no other program in turns. The upgrade now starts from 9fa34cec, and its runs had 39 to 163 s of steal time.
+A node's death took 51 to 59 ms, against 41 to 46 at fb308426. [The pings before a suspension](bugs/bug-741-suspension-in-a-chain-of-cuts.md) may have cost that, although they add nothing in the simulator.

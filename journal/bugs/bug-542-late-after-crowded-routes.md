@@ -1,11 +1,14 @@
 # Bug 542: clients are behind for over 30 s after crowded routes have churned
 
-**Open.** It was seen once, in the audit's `all-at-once` at 70715502, on a machine that had twice as much work as cores.
+**Open.** It was first seen in the audit's `all-at-once` at 70715502, on a machine that had twice as much work as cores.
 
 In the sixth attack, peers change a thousand paths to each prefix while two nodes restart. Thirty seconds after input had stopped, clients lacked about the last three seconds of
 honest changes, 76,804 routes in all (P3). After the next attack all tables were right within 0.6 s, so the routes were probably late and not lost.
 
 The cause is not known. That commit still [postponed floods](../merging-floods.md), which has since been taken out. By itself the attack passes: tables were right after 3.7 and 9.8 s
 at 5d37094f, and after 2.5 and 9.8 s at 3a013fcf. But the attackers now get five times as much input acknowledged, so [the new pacing](../distance-and-credit.md) is the other suspect.
+
+At 7e6f84ba, on a machine as busy, the same attack failed in another way. The killed node was no standby a minute after its restart, so the node that had been sent SIGTERM stayed.
+No session ended, and tables were right 1.2 s after the input had stopped. The part had passed at ff4447b3, and a regression is not ruled out.
 
 **Test.** `make audit PARTS=all-at-once`.
