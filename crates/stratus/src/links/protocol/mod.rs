@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 14,
-    oldest: 14,
+    version: 15,
+    oldest: 15,
 };
 
 impl Protocol {
