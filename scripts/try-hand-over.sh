@@ -1,10 +1,10 @@
 #!/bin/bash
-# Builds the first program that can hand its sessions over, and moves live sessions from it to the
+# Builds release 0.2.0, and moves live sessions from it to the
 # present one and back, under churn and faults. The lab judges every promise.
 # With the argument `build`, it only builds. That is needed once, and is kept in target/pinned.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-pin=9fa34cec845ef1bf3a06936992d7a7ebfd5f128b
+pin=2595a5b06c2f07d2dceccb0a2e5ec7d16b654aed
 old=$PWD/target/pinned/stratus-$pin
 
 if [ ! -x "$old" ]; then
