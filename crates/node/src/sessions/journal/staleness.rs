@@ -46,7 +46,10 @@ pub(crate) struct Staleness {
     pub(crate) lost: bool,
     /// Counted down in the journal, so that no takeover prolongs the wait.
     left_s: ByFamily<u32>,
-    /// The long-lived stale time that follows that wait, while the connection is lost.
+    /// While the peer is back: by how much the routes' own deadline lies beyond that wait for End-of-RIB.
+    /// It counts again if this connection is lost too (RFC 9494 section 4.2).
+    beyond_s: ByFamily<u32>,
+    /// The long-lived stale time that follows, if it has yet to begin and the connection is lost.
     then_s: ByFamily<u32>,
     /// Routes of earlier epochs have outlasted a Restart Time. They have LLGR_STALE, and rank last.
     pub(crate) long_lived_below: StaleBelow,
@@ -104,6 +107,7 @@ impl Staleness {
                 self.begin_second();
             }
             (self.handled, self.begun[family]) = (position, position);
+            (self.beyond_s[family], self.then_s[family]) = (0, 0);
             self.awaited[family] = Some(Marker::EndOfRefresh);
         }
     }
@@ -145,6 +149,7 @@ impl Staleness {
         self.begun = ByFamily::all(self.handled + 1);
         self.awaited = ByFamily::all(Some(Marker::EndOfRib));
         (self.lost, self.left_s) = (true, ByFamily::all(promised.restart_time.into()));
+        self.beyond_s = ByFamily::all(0);
         self.then_s = ByFamily::from_fn(|it| promised.stale_time(it));
         for family in Family::ALL
             .into_iter()
@@ -158,10 +163,10 @@ impl Staleness {
     /// The family's stale routes become long-lived, or else die.
     fn end_wait(&mut self, family: Family) {
         match std::mem::take(&mut self.then_s[family]) {
-            0 => self.give_up(family),
-            seconds => {
+            seconds @ 1.. if self.lost => {
                 (self.left_s[family], self.long_lived_below[family]) = (seconds, self.begun[family])
             }
+            _ => self.give_up(family),
         }
     }
 
@@ -176,21 +181,22 @@ impl Staleness {
         let awaited = Family::ALL
             .into_iter()
             .filter(|&it| self.awaited[it].is_some());
-        awaited.map(|it| self.left_s[it] + self.then_s[it]).max()
+        (awaited.map(|it| self.left_s[it] + self.then_s[it] * u32::from(self.lost))).max()
     }
 
     /// The state for the peer's next connection, on which it says that it kept `forwarding`.
     pub(crate) fn resumed(mut self, source: SessionId, forwarding: Families) -> Staleness {
         self.keep_only(forwarding);
+        let left_s = ByFamily::from_fn(|it| match self.long_lived_below[it] == self.begun[it] {
+            true => self.left_s[it].min(RESEND_TIME_S),
+            false => RESEND_TIME_S,
+        });
         Staleness {
             source: Some(source),
             base: self.begun[Family::Ipv4],
             lost: false,
-            left_s: ByFamily::from_fn(|it| match self.long_lived_below[it] == self.begun[it] {
-                true => self.left_s[it].min(RESEND_TIME_S),
-                false => RESEND_TIME_S,
-            }),
-            then_s: ByFamily::all(0),
+            left_s,
+            beyond_s: ByFamily::from_fn(|it| self.left_s[it].saturating_sub(left_s[it])),
             whole: Families::NONE,
             ..self
         }
@@ -216,7 +222,8 @@ impl Staleness {
         Wait {
             family,
             begun: self.begun[family],
-            due_s: self.counted_s + self.left_s[family],
+            due_s: self.counted_s + self.left_s[family] + self.beyond_s[family],
+            then_s: self.then_s[family],
         }
     }
 }
@@ -232,22 +239,38 @@ struct Wait {
     family: Family,
     begun: RefreshEpoch,
     due_s: u32,
+    /// The long-lived stale time that has yet to begin.
+    then_s: u32,
+}
+
+impl Wait {
+    /// Makes its routes long-lived or dead, if that is due. Returns whether they live.
+    fn run(&mut self, state: &mut Staleness) -> bool {
+        let long_lived_below = &mut state.long_lived_below[self.family];
+        // The end of a later Restart Time makes all earlier routes long-lived too.
+        if self.then_s > 0 && (self.due_s <= state.counted_s || self.begun <= *long_lived_below) {
+            *long_lived_below = self.begun.max(*long_lived_below);
+            self.due_s = state.counted_s + std::mem::take(&mut self.then_s);
+        }
+        let dead_below = &mut state.dead_below[self.family];
+        if self.due_s <= state.counted_s {
+            *dead_below = self.begun.max(*dead_below);
+        }
+        *dead_below < self.begun
+    }
 }
 
 impl Overtaken {
     /// Takes in one change of the state, and ends the routes whose time is over. Returns whether it has changed.
     pub(crate) fn follow(&mut self, before: &Staleness, state: &mut Staleness) -> bool {
-        let len = self.0.len();
+        let mut has_changed = false;
         if state.counted_s != before.counted_s {
-            self.0.retain(|it| {
-                let dead_below = &mut state.dead_below[it.family];
-                if it.due_s <= state.counted_s {
-                    *dead_below = it.begun.max(*dead_below);
-                }
-                *dead_below < it.begun
+            self.0.retain_mut(|it| {
+                let (was, lives) = (*it, it.run(state));
+                has_changed |= !lives || *it != was;
+                lives
             });
         }
-        let mut has_grown = false;
         for family in Family::ALL {
             let (old, new) = (before.wait(family), state.wait(family));
             let is_overtaken = before.awaited[family].is_some()
@@ -255,16 +278,25 @@ impl Overtaken {
                 && old.begun < new.begun;
             // A restart's own deadline moves when the peer is back.
             if is_overtaken && (old.due_s != new.due_s || state.lost) {
-                self.0.push(old);
-                has_grown = true;
-                let mut own = (0..self.0.len()).filter(|&at| self.0[at].family == family);
-                if let Some(oldest) = own.nth_back(MOST_OVERTAKEN) {
-                    let begun = self.0.remove(oldest).begun;
-                    state.dead_below[family] = begun.max(state.dead_below[family]);
-                }
+                self.add(old, state);
+                has_changed = true;
             }
         }
-        has_grown || self.0.len() != len
+        has_changed
+    }
+
+    fn add(&mut self, wait: Wait, state: &mut Staleness) {
+        let own = Vec::from_iter((0..self.0.len()).filter(|&at| self.0[at].family == wait.family));
+        if let (true, &[oldest, .., newest]) = (own.len() >= MOST_OVERTAKEN, &own[..]) {
+            // Unless the peer restarts too fast for any second to be counted, the last two share the later deadline.
+            if self.0[newest].due_s == wait.due_s {
+                let begun = self.0.remove(oldest).begun;
+                state.dead_below[wait.family] = begun.max(state.dead_below[wait.family]);
+            } else {
+                self.0.remove(newest);
+            }
+        }
+        self.0.push(wait);
     }
 }
 
@@ -419,6 +451,26 @@ mod tests {
             state.0 = state.0.resumed(SessionId(1), Families::ALL);
         }
         assert!(state.1.0.len() <= MOST_OVERTAKEN && dead(&state.0, 0)[0]);
+    }
+
+    /// Bug 933. The peer is away for `away_s` before each of its returns, which last a second.
+    #[test]
+    fn brief_returns_neither_shorten_nor_renew_the_long_lived_stale_time() {
+        for (away_s, returns, marked_s) in [(2, 1, 8), (9, 1, 5), (9, 9000, 5), (2, 9000, 362)] {
+            let mut state = Timed::default();
+            let lose = |it: &mut Staleness| it.lose(1000, long_lived(5, Families::ALL));
+            state.change(lose);
+            for _ in 0..returns {
+                state.wait(away_s);
+                state.0 = state.0.resumed(SessionId(1), Families::ALL);
+                state.wait(1);
+                state.change(lose);
+            }
+            state.wait(marked_s + 99_999 - returns * (away_s + 1));
+            assert!(!dead(&state.0, 0)[0] && state.0.long_lived_below[Ipv4] > 0);
+            state.wait(1);
+            assert!(dead(&state.0, 0)[0]);
+        }
     }
 
     /// Bug 248.

@@ -93,6 +93,20 @@ fn a_peer_that_returns_and_resets_at_once_keeps_what_it_sent() {
     assert_eq!(held, [false, true]);
 }
 
+/// Bug 925.
+#[test]
+fn with_the_n_bit_it_also_keeps_what_is_still_stale() {
+    let confirming = |mut agreed: bgp::Agreement| {
+        agreed.graceful_restart.as_mut().unwrap().notification = true;
+        Phase::OpenConfirm(agreed)
+    };
+    let held = after_its_return(|all, now| {
+        all[1] = connection(2, confirming, bgp::KEEPALIVE.to_vec(), now);
+        reset(&mut all[1], now)
+    });
+    assert_eq!(held, [true, false]);
+}
+
 #[test]
 fn a_peer_that_returns_and_calls_again_at_once_keeps_what_it_sent() {
     let call = |now| connection(3, |_| Phase::OpenSent, open(), now);

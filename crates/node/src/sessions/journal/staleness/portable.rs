@@ -11,6 +11,7 @@ impl Staleness {
         let deadline = |it: &Wait| Deadline {
             below: it.begun,
             left_s: it.due_s - self.counted_s,
+            then_s: it.then_s,
         };
         let one = |family: Family| StaleFamily {
             family: terms::number(family),
@@ -23,6 +24,7 @@ impl Staleness {
             long_lived_below: self.long_lived_below[family],
             dead_below: self.dead_below[family],
             left_s: self.left_s[family],
+            beyond_s: self.beyond_s[family],
             then_s: self.then_s[family],
             overtaken: Vec::from_iter(
                 overtaken
@@ -71,10 +73,12 @@ impl Staleness {
             // No dead route has been copied.
             (state.dead_below[family], state.swept[family]) = (it.dead_below, it.dead_below);
             (state.left_s[family], state.then_s[family]) = (it.left_s, it.then_s);
+            state.beyond_s[family] = it.beyond_s;
             overtaken.extend(it.overtaken.iter().map(|it| Wait {
                 family,
                 begun: it.below,
                 due_s: it.left_s,
+                then_s: it.then_s,
             }));
         }
         Ok((state, Overtaken(overtaken)))
