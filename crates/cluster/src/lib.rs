@@ -46,7 +46,7 @@ pub use links::credit::{Credit, Sent};
 pub use links::lane::Lane;
 pub use links::pipes::{Parcel, Pipes};
 pub use load::{Load, NodeLoad, RouteBytes};
-pub use map::{Content, Holder, Map, Node, NodeState, Restart, Shard, Slot};
+pub use map::{Content, Holder, Map, Node, NodeState, Restart, RestartStage, Shard, Slot};
 pub use member::Member;
 pub use releases::Releases;
 pub use restart::{RestartFinding, RestartReport};

@@ -19,14 +19,35 @@ use crate::settings::Settings;
 pub struct Restart {
     /// Counts those of a generation.
     pub number: u32,
-    /// While it lasts: the nodes that are ready, each with the map under which it found so.
+    /// It concerns only the peers that an outage has cut off, while the cluster served on.
+    pub is_partial: bool,
+    /// How far it has come.
+    pub stage: RestartStage,
+    /// While it lasts: the nodes that are ready for the next stage, each with the map under which it found so.
     pub(crate) ready: Option<BTreeMap<NodeId, MapVersion>>,
+}
+
+/// What peers with graceful restart wait for.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum RestartStage {
+    /// They are sent no routes, unless they are restarting too.
+    #[default]
+    DeferringRoutes,
+    /// They are sent routes, but no End-of-RIB.
+    AwaitingTables,
+    /// Those that are restarting too are sent End-of-RIB, as they may send no route before that.
+    AwaitingRestartingPeers,
 }
 
 impl Restart {
     pub(crate) fn begin(number: u32) -> Restart {
-        let ready = Some(BTreeMap::new());
-        Restart { number, ready }
+        Restart {
+            number,
+            ready: Some(BTreeMap::new()),
+            ..Restart::default()
+        }
     }
 
     pub(crate) fn end(&mut self) {

@@ -1,19 +1,21 @@
 //! Whether the router is restarting, as its peers see it (RFC 4724 section 4.1).
 //!
-//! A restart begins with each generation, and when a node finds that the cluster has been silent for a hold
-//! time. It ends when the Loc-RIB has the routes of the peers that the nodes remember. Each node answers
+//! A restart begins with each generation, and when a node finds that an outage may have ended sessions.
+//! It ends when the Loc-RIB has the routes of the peers that the nodes remember. Each node answers
 //! for its own list of those, and for its own shards. A majority must, so one empty disk does no harm.
+//! The nodes answer twice: first without the peers that wait for our End-of-RIB, and then with them.
 
 use ids::{MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{Map, Restart};
+use crate::map::{Map, Restart, RestartStage};
 
 /// What a worker says of the restart in its map. It counts only for that one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestartReport {
     generation: u64,
     number: u32,
+    stage: RestartStage,
     seen: MapVersion,
     finding: RestartFinding,
 }
@@ -23,9 +25,13 @@ pub struct RestartReport {
 pub enum RestartFinding {
     /// Sessions may have timed out for want of a majority, so another restart begins.
     Outage,
+    /// A peer has returned that was cut off together with others. A restart begins, unless one is running.
+    PartialOutage,
+    /// Routes have waited as long as they may.
+    RoutesAreDue,
     /// This node's shards have decided on the tables of all the peers that it knows.
     Ready(NodeId),
-    /// The deferral time is over.
+    /// The nodes have not all become ready, although no input is awaited any more.
     Timeout,
 }
 
@@ -35,6 +41,7 @@ impl RestartReport {
         RestartReport {
             generation: map.generation,
             number: map.restart.number,
+            stage: map.restart.stage,
             seen: map.version,
             finding,
         }
@@ -45,24 +52,46 @@ impl RestartReport {
         if (self.generation, self.number) != (map.generation, map.restart.number) {
             return;
         }
-        match (self.finding, map.restart.ready.take()) {
-            (RestartFinding::Outage, _) => {
-                map.restart = Restart::begin(self.number.wrapping_add(1))
-            }
-            (RestartFinding::Timeout, _) | (_, None) => {}
-            (RestartFinding::Ready(node), Some(mut ready)) => {
-                // A node that has been given a shard since must answer for that too.
-                let is_current = |node: NodeId, seen: MapVersion| {
-                    (map.shards.iter()).all(|it| it.owner != node || seen.includes(it.epoch))
-                };
-                ready.retain(|&node, seen| is_current(node, *seen));
-                if is_current(node, self.seen) {
-                    ready.entry(node).or_insert(self.seen);
+        let (restart, next) = (&mut map.restart, self.number.wrapping_add(1));
+        match self.finding {
+            RestartFinding::Outage => *restart = Restart::begin(next),
+            RestartFinding::PartialOutage if restart.is_running() => {}
+            RestartFinding::PartialOutage => {
+                *restart = Restart {
+                    is_partial: true,
+                    stage: RestartStage::AwaitingTables,
+                    ..Restart::begin(next)
                 }
-                let is_over = 2 * ready.len() > map.nodes.len()
-                    && map.in_service().all(|it| ready.contains_key(&it));
-                map.restart.ready = (!is_over).then_some(ready);
             }
+            RestartFinding::RoutesAreDue => {
+                restart.stage = restart.stage.max(RestartStage::AwaitingTables)
+            }
+            RestartFinding::Ready(node) => self.count_ready(node, map),
+            RestartFinding::Timeout => restart.end(),
+        }
+    }
+
+    fn count_ready(self, node: NodeId, map: &mut Map) {
+        let [was_last, is_last] =
+            [self.stage, map.restart.stage].map(|it| it == RestartStage::AwaitingRestartingPeers);
+        let Some(mut ready) = map.restart.ready.take_if(|_| was_last == is_last) else {
+            return;
+        };
+        // A node that has been given a shard since must answer for that too.
+        let is_current = |node: NodeId, seen: MapVersion| {
+            (map.shards.iter()).all(|it| it.owner != node || seen.includes(it.epoch))
+        };
+        ready.retain(|&node, seen| is_current(node, *seen));
+        if is_current(node, self.seen) {
+            ready.entry(node).or_insert(self.seen);
+        }
+        let are_all_ready =
+            2 * ready.len() > map.nodes.len() && map.in_service().all(|it| ready.contains_key(&it));
+        if !are_all_ready {
+            map.restart.ready = Some(ready);
+        } else if !is_last {
+            map.restart.stage = RestartStage::AwaitingRestartingPeers;
+            map.restart.ready = Some(Default::default());
         }
     }
 }
@@ -93,6 +122,7 @@ mod tests {
             history: String::new(),
         });
         let mut map = Map::clone(&State::genesis(7, (&record, record.stamp), &[], 1, 1).map);
+        map.restart.stage = RestartStage::AwaitingRestartingPeers;
         for name in in_service {
             map.nodes.get_mut(&NodeId::of(name)).unwrap().tenure = Some(Tenure(1));
         }
@@ -110,6 +140,15 @@ mod tests {
         let map = &mut first_map(&["a", "b"]);
         assert_eq!(["a", "b"].map(|it| runs_after(map, it)), [true, false]);
         let map = &mut first_map(&NAMES);
+        assert_eq!(NAMES.map(|it| runs_after(map, it)), [true, true, false]);
+    }
+
+    #[test]
+    fn an_answer_without_the_restarting_peers_does_not_count_for_them() {
+        let map = &mut first_map(&NAMES);
+        map.restart = Restart::begin(0);
+        let first = NAMES.map(|it| RestartReport::new(map, Ready(NodeId::of(it))));
+        (first.iter().chain(&first)).for_each(|it| it.apply(map));
         assert_eq!(NAMES.map(|it| runs_after(map, it)), [true, true, false]);
     }
 

@@ -1,6 +1,6 @@
 //! Which peers of a slot have routes. Every node is told, and so knows whom a restart must wait for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -12,14 +12,52 @@ pub(crate) const QUIET_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Senders {
     pub(crate) with_routes: BTreeSet<IpAddr>,
-    /// The number of the latest restart, and while that runs, the peers whose whole tables are before this in the feed.
+    /// The established sessions.
+    pub(crate) connected: BTreeMap<IpAddr, rib::SessionId>,
+    /// The number of the latest restart, and while that runs, the peers whose tables are before this in the feed.
     pub(crate) restart: u32,
-    pub(crate) done: BTreeSet<IpAddr>,
+    pub(crate) done: BTreeMap<IpAddr, Table>,
     /// Some peer has answered since that restart began.
     pub(crate) is_reached: bool,
     /// A count that grows with the tables of its peers which send only what others ask for (RFC 4684), if it has such.
     pub(crate) on_demand: Option<usize>,
     pub(crate) producers: Vec<Producer>,
+}
+
+/// How much of its table a peer has sent, once it has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Table {
+    /// The peer is restarting too, and may send the rest only after our End-of-RIB.
+    Paused,
+    Whole,
+}
+
+/// Peers whose sessions ended after they had been silent at the same time.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Outage {
+    pub(crate) peers: BTreeSet<IpAddr>,
+    /// Those that had routes.
+    pub(crate) sources: BTreeSet<IpAddr>,
+    /// For how long any of them keeps our routes.
+    pub(crate) kept_for: Duration,
+    /// The time since the last of those sessions ended.
+    pub(crate) age: Duration,
+    /// One of them has connected again.
+    pub(crate) is_over: bool,
+    /// The running restart waits for its sources.
+    pub(crate) is_awaited: bool,
+}
+
+/// What a node tells another of the missing sources, when either enters service (I16).
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Missing {
+    /// During a restart: the peers whose tables that waits for.
+    pub(crate) known: Vec<IpAddr>,
+    /// Those that the node knew by itself, unless it had lost its list.
+    pub(crate) own_list: Option<BTreeSet<IpAddr>>,
+    /// The number of the restart, and for how long it has waited.
+    pub(crate) waited: Option<(u32, Duration)>,
+    pub(crate) outages: Vec<Outage>,
 }
 
 /// A session that has sent BGP-LS routes.

@@ -38,13 +38,18 @@ impl Worker {
     /// Gives it the peers that an earlier process has saved, for whose tables a restart waits.
     pub fn remember_peers(&mut self, peers: Vec<IpAddr>) {
         if let Some(deciding) = &mut self.deciding {
-            deciding.stage.deferral().remember(peers);
+            deciding.stage.deferral().known.load(peers);
         }
     }
 
     /// Those that the next process should be given, if they have changed.
     pub fn poll_known_peers(&mut self) -> Option<Vec<IpAddr>> {
-        self.deciding.as_mut()?.stage.deferral().poll_known()
+        self.deciding
+            .as_mut()?
+            .stage
+            .deferral()
+            .known
+            .poll_changed()
     }
 
     /// Counts sessions that have ended with no owner left to see it.

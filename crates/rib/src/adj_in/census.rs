@@ -24,6 +24,11 @@ impl Census {
         self.by_family[family]
     }
 
+    pub(super) fn len_since(&self, epoch: RefreshEpoch) -> usize {
+        let counts = (self.families.iter()).flat_map(|it| self.by_epoch[it].range(epoch..));
+        counts.map(|(_, count)| count).sum()
+    }
+
     #[inline]
     pub(super) fn add(&mut self, family: Family, epoch: RefreshEpoch) {
         *self.by_epoch[family].entry(epoch).or_default() += 1;

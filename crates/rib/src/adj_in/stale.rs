@@ -52,6 +52,11 @@ impl AdjIn {
         })
     }
 
+    /// How many live routes were announced in `epoch` or later.
+    pub fn live_len_since(&self, epoch: RefreshEpoch) -> usize {
+        (self.routes.as_ref()).map_or(0, |routes| routes.totals.census.len_since(epoch))
+    }
+
     /// The routes of earlier epochs that it now has no longer count towards `max_prefixes`.
     #[inline]
     pub fn discount_below(&mut self, below: StaleBelow) {

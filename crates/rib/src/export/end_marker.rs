@@ -44,7 +44,7 @@ impl Lane<'_> {
         }
         match *awaited {
             Postponed::None => false,
-            Postponed::Undecided(_) => true,
+            Postponed::UntilRestarted | Postponed::Undecided(_) => true,
             Postponed::Decided(at) => {
                 (self.holds.ranges.views()).any(|it| it != self.now && it.index < at)
             }

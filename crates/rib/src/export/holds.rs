@@ -122,6 +122,8 @@ pub(super) enum Owed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Postponed {
     None,
+    /// The Loc-RIB lacks inputs since a restart of ours, so nothing can be said yet.
+    UntilRestarted,
     /// They are those of this index.
     Undecided(LogIndex),
     /// The log has them all by this one.
@@ -200,6 +202,30 @@ impl Holds {
     /// Asks for all routes of one of the session's families again (RFC 2918).
     pub fn request_refresh(&mut self, family: Family) {
         self.of_mut(family).wants_refresh = true;
+    }
+
+    /// Sends no End-of-RIB in these families until [`Holds::allow_end_of_rib`]. Routes go out as usual.
+    pub fn withhold_end_of_rib(&mut self, families: impl Iterator<Item = Family>) {
+        for family in families {
+            let table = self.of_mut(family);
+            if table.owed == Owed::EndOfRib {
+                table.postponed = Postponed::UntilRestarted;
+            }
+        }
+    }
+
+    /// Whether some family's End-of-RIB is withheld.
+    pub fn withholds_end_of_rib(&self) -> bool {
+        (self.tables.iter()).any(|it| it.postponed == Postponed::UntilRestarted)
+    }
+
+    /// Lets a withheld End-of-RIB follow all decisions up to `index`.
+    pub fn allow_end_of_rib(&mut self, index: LogIndex) {
+        for table in &mut self.tables {
+            if table.postponed == Postponed::UntilRestarted {
+                table.postponed = Postponed::Decided(index);
+            }
+        }
     }
 
     /// The states of the Loc-RIB that a node must know to serve this peer.

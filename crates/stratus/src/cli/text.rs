@@ -410,7 +410,7 @@ fn restart(session: &SessionInfo) -> impl Iterator<Item = Vec<String>> {
     });
     let deferred = row![
         "First table",
-        "waits until the known peers have sent theirs"
+        "its End-of-RIB waits until the known peers have sent theirs"
     ];
     stale
         .into_iter()

@@ -27,9 +27,11 @@ const BETWEEN_SAVES: Duration = Duration::from_secs(1);
 /// Call it before the log has anything for the worker that decides.
 pub(crate) fn start(data_dir: &Path, deciding: Mailbox<worker::Letter>) -> io::Result<()> {
     let (saved, data_dir) = (load(data_dir), data_dir.to_owned());
-    deciding.send(worker::Letter::Call(Box::new(|worker, _| {
-        worker.remember_peers(saved)
-    })));
+    if let Some(saved) = saved {
+        deciding.send(worker::Letter::Call(Box::new(|worker, _| {
+            worker.remember_peers(saved)
+        })));
+    }
     spawn("peers", move || {
         let (mut unsaved, mut has_failed) = (None, false);
         loop {
@@ -50,18 +52,17 @@ pub(crate) fn start(data_dir: &Path, deciding: Mailbox<worker::Letter>) -> io::R
     })
 }
 
-fn load(data_dir: &Path) -> Vec<IpAddr> {
+fn load(data_dir: &Path) -> Option<Vec<IpAddr>> {
     let path = data_dir.join(FILE);
     let parse = |text: String| {
         let peers = text.split_whitespace().map(str::parse);
         peers.collect::<Result<_, _>>().map_err(io::Error::other)
     };
-    (fs::read_to_string(&path).and_then(parse)).unwrap_or_else(|error| {
+    (fs::read_to_string(&path).and_then(parse)).inspect_err(|error| {
         if error.kind() != io::ErrorKind::NotFound {
             warn!(%error, "cannot read {}; the other nodes' lists of known peers count", path.display());
         }
-        Vec::new()
-    })
+    }).ok()
 }
 
 fn save(data_dir: &Path, peers: &[IpAddr]) -> io::Result<()> {
@@ -79,10 +80,10 @@ fn save(data_dir: &Path, peers: &[IpAddr]) -> io::Result<()> {
 #[test]
 fn the_saved_peers_are_found_again_and_a_damaged_list_counts_as_none() {
     let folder = tempfile::tempdir().unwrap();
-    assert!(load(folder.path()).is_empty());
+    assert!(load(folder.path()).is_none());
     let peers = ["192.0.2.1", "2001:db8::1"].map(|it| it.parse::<IpAddr>().unwrap());
     save(folder.path(), &peers).unwrap();
-    assert_eq!(load(folder.path()), peers);
+    assert_eq!(load(folder.path()).unwrap(), peers);
     fs::write(folder.path().join(FILE), [0xff, 0]).unwrap();
-    assert!(load(folder.path()).is_empty());
+    assert!(load(folder.path()).is_none());
 }

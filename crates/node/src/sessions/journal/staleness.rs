@@ -32,7 +32,7 @@ pub(crate) struct Staleness {
     /// The earlier session whose routes these were, and under whose name the shards still know them.
     pub(crate) source: Option<SessionId>,
     /// The position at which this connection's input starts.
-    base: RefreshEpoch,
+    pub(crate) base: RefreshEpoch,
     /// Markers up to this position have been acted on, so a replay passes over them.
     handled: RefreshEpoch,
     awaited: ByFamily<Option<Marker>>,

@@ -234,6 +234,7 @@ impl Handshakes {
         &mut self,
         batch: &mut Batch,
         view: &View,
+        is_restarting_for: impl Fn(IpAddr) -> bool,
         mut admit: impl FnMut(&tcp::Opened) -> bool,
         rng: &mut StdRng,
         now: Instant,
@@ -245,7 +246,10 @@ impl Handshakes {
             }
             let origin = match handshake.tcp.poll_event() {
                 None => return now < handshake.started + CONNECT_RETRY,
-                Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, view),
+                Some(Event::Opened(tcp)) => {
+                    let is_restarting = is_restarting_for(tcp.remote.ip());
+                    origin(tcp, handshake.dialed, is_restarting, view)
+                }
                 Some(_) => None,
             };
             let spent = self.spent[0].len();
@@ -320,7 +324,7 @@ impl Handshakes {
     }
 }
 
-fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
+fn origin(tcp: tcp::Opened, dialed: bool, is_restarting: bool, view: &View) -> Option<Origin> {
     let (address, config) = (tcp.remote.ip(), &view.config);
     let terms = config.session_fingerprint(address)?;
     let peer = config.peer(address)?;
@@ -329,7 +333,7 @@ fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
         asn: router.asn,
         hold_time: group.hold_time,
         router_id: router.router_id,
-        capabilities: super::opening::capabilities(group, view.is_restarting()),
+        capabilities: super::opening::capabilities(group, is_restarting),
     };
     Some(Origin {
         tcp,

@@ -157,6 +157,11 @@ impl Session {
         let is_overdue = bfd
             .rhythm()
             .is_some_and(|(at, interval)| now > at + interval);
+        if let Some(((heard, _), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
+            && end <= now
+        {
+            self.note_silence(now - heard, now);
+        }
         self.follow_bfd(out, now);
         is_overdue
     }
@@ -226,6 +231,8 @@ impl Session {
         if let Some(is_independent) = bfd.failure.take_if(|_| !must_wait || up.is_some())
             && up.is_none()
         {
+            // Peers that fail together are found within a few ticks of each other.
+            self.note_silence(crate::clock::REPEAT_INTERVAL, now);
             self.end_for_bfd(is_independent);
         }
     }

@@ -55,18 +55,6 @@ fn is_agreed(fsm: &Fsm) -> bool {
 }
 
 impl Session {
-    /// Whether it may ask export for anything. If its tables wait for the end of our restart, our memberships still
-    /// go out, as the peer would otherwise never send the routes for which that restart waits.
-    pub(crate) fn may_ask(&mut self, is_deferred: bool) -> bool {
-        if !is_agreed(&self.fsm) {
-            return !is_deferred;
-        }
-        if std::mem::replace(&mut self.subscription.is_deferred, is_deferred) != is_deferred {
-            self.subscription.cancel();
-        }
-        true
-    }
-
     /// Whether [`Self::follow_memberships`] has nothing to do before more input comes.
     pub(super) fn has_followed_memberships(&self) -> bool {
         let present = || {

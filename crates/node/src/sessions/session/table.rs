@@ -2,9 +2,23 @@
 
 use std::time::{Duration, Instant};
 
+use bgp::Family::RtConstrain;
+use cluster::LogIndex;
+
 use super::Session;
 use crate::clock::Tick;
-use crate::senders::QUIET_TIME;
+use crate::senders::{QUIET_TIME, Table};
+
+/// A peer that has given a connection up may still deliver what it had written, just before its reset.
+const AFTER_SILENCE: Duration = Duration::from_secs(10);
+
+/// What a peer with graceful restart is not sent yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Withheld {
+    Nothing,
+    EndOfRib,
+    Routes,
+}
 
 #[derive(Default)]
 pub(super) struct TableWatch {
@@ -15,7 +29,12 @@ pub(super) struct TableWatch {
     looked: Option<Instant>,
     /// At how many ticks we could not hear it.
     deaf_ticks: usize,
+    /// How much of its input had been parsed at the last look, and received when the quiet time was over.
+    parsed: u64,
+    quiet_at: Option<u64>,
     is_whole: bool,
+    /// Since when the peer was last silent for too long, and when that was last seen.
+    silence: Option<(Instant, Instant)>,
 }
 
 impl super::Replica {
@@ -27,47 +46,98 @@ impl super::Replica {
 
 impl Session {
     /// Call it at each tick of the restart with this `number`. All that it vouches for has been fed.
-    pub(crate) fn has_sent_table(&mut self, number: u32, now: Instant) -> bool {
-        let Some(agreed) = self
-            .fsm
-            .established()
-            .filter(|_| !self.fsm.has_put_off_end())
-        else {
-            return false;
-        };
+    pub(crate) fn sent_table(&mut self, number: u32, now: Instant) -> Option<Table> {
+        let agreed = (self.fsm.established()).filter(|_| !self.fsm.has_put_off_end())?;
         let has_ended_all =
             (agreed.dialect.families.iter()).all(|it| self.replica.staleness.whole.contains(it));
-        // One that is restarting too may be waiting for us.
-        let owes_end = agreed.graceful_restart.is_some_and(|it| !it.restarting);
+        let graceful_restart = agreed.graceful_restart;
         if self.table.asked.is_none_or(|(asked, _)| asked != number) {
             self.table = TableWatch {
                 asked: Some((number, self.fsm.proposed().written())),
+                silence: self.table.silence,
                 ..TableWatch::default()
             };
             self.timers.wake();
             self.timers.expire_keepalive(&self.fsm);
         }
-        let routes = self.replica.routes.len();
-        self.table.peak.take_if(|(most, _)| routes > *most);
-        let time = now - self.table.looked.replace(now).unwrap_or(now);
-        if self.timers.stood_still() {
-            self.table.deaf_ticks += usize::from(!self.timers.heard_well());
-            self.timers.wake();
-        } else if let Some((_, quiet)) = &mut self.table.peak {
+        let is_quiet = self.has_stopped_growing(now);
+        self.has_answered(number).then_some(())?;
+        self.table.is_whole |= has_ended_all || is_quiet && graceful_restart.is_none();
+        match self.table.is_whole {
+            true => Some(Table::Whole),
+            false => (is_quiet && graceful_restart?.restarting).then_some(Table::Paused),
+        }
+    }
+
+    fn has_stopped_growing(&mut self, now: Instant) -> bool {
+        let Session {
+            table,
+            replica,
+            timers,
+            fsm,
+            ..
+        } = self;
+        // The routes of its last connection say nothing about this one.
+        let routes = replica.routes.live_len_since(replica.staleness.base);
+        if table.peak.take_if(|(most, _)| routes > *most).is_some() {
+            table.quiet_at = None;
+        }
+        let time = now - table.looked.replace(now).unwrap_or(now);
+        // A busy peer always has some input waiting. Only if none is taken in could that hide growth.
+        let has_parsed = std::mem::replace(&mut table.parsed, replica.parsed) < replica.parsed;
+        if !timers.heard_well() || timers.stood_still() && !has_parsed {
+            table.deaf_ticks += usize::from(!timers.heard_well());
+            timers.wake();
+        } else if let Some((_, quiet)) = &mut table.peak {
             *quiet += time.min(Tick::LONGEST);
         }
-        let (_, quiet) = *self.table.peak.get_or_insert((routes, Duration::ZERO));
-        let is_quiet = quiet >= QUIET_TIME && !self.fsm.has_unparsed_input(&self.replica);
-        self.table.is_whole |=
-            self.has_answered(number) && (has_ended_all || is_quiet && !owes_end);
-        self.table.is_whole
+        let (_, quiet) = *table.peak.get_or_insert((routes, Duration::ZERO));
+        quiet >= QUIET_TIME
+            && (replica.parsed >= *table.quiet_at.get_or_insert(fsm.proposed().received())
+                || !fsm.has_unparsed_input(replica))
+    }
+
+    /// The path to the peer may have been broken for so long, and long enough for either side to give the session up.
+    pub(super) fn note_silence(&mut self, time: Duration, now: Instant) {
+        let time = self.silence(now).unwrap_or_default().max(time);
+        self.table.silence = Some((now.checked_sub(time).unwrap_or(now), now));
+    }
+
+    /// How long ago the silence began that would explain an end of the session now, if there was one.
+    pub(crate) fn silence(&self, now: Instant) -> Option<Duration> {
+        let (since, seen) = self.table.silence?;
+        (now <= seen + AFTER_SILENCE).then(|| now - since)
+    }
+
+    /// Returns whether it may ask export for anything. A withheld End-of-RIB will follow the decisions up to `index`.
+    ///
+    /// Our memberships always go out, as the peer would otherwise never send the routes for which a restart waits.
+    pub(crate) fn withhold(&mut self, withheld: Withheld, index: LogIndex) -> bool {
+        let Some(families) = self.fsm.established().map(|it| it.dialect.families) else {
+            return true;
+        };
+        if self.holds().withholds_end_of_rib() != (withheld != Withheld::Nothing)
+            && let Some(proposals) = self.fsm.proposals()
+        {
+            let mut holds = proposals.holds().clone();
+            match withheld {
+                Withheld::Nothing => holds.allow_end_of_rib(index),
+                _ => holds.withhold_end_of_rib(families.iter().filter(|&it| it != RtConstrain)),
+            }
+            proposals.move_views(holds);
+            proposals.note_holds();
+        }
+        let is_deferred = withheld == Withheld::Routes;
+        if std::mem::replace(&mut self.subscription.is_deferred, is_deferred) != is_deferred {
+            self.subscription.cancel();
+        }
+        !is_deferred || families.contains(RtConstrain)
     }
 
     /// A count that grows with its table, and while we may miss its routes, if it is sent other peers' memberships.
     /// Its End-of-RIB covers only those that we had by then.
     pub(crate) fn routes_on_demand(&self) -> Option<usize> {
-        let is_constrained = (self.fsm.established()?.dialect.families)
-            .contains(bgp::Family::RtConstrain)
+        let is_constrained = (self.fsm.established()?.dialect.families).contains(RtConstrain)
             && self.peer.as_ref()?.group.rt_constrain.sends_memberships;
         is_constrained.then_some(self.table.peak?.0 + self.table.deaf_ticks)
     }
@@ -80,7 +150,7 @@ impl Session {
         })
     }
 
-    /// Whether our End-of-RIB may take stale routes from its peer, so that its first table waits for the end of a restart.
+    /// Whether our End-of-RIB may take stale routes from its peer, so that it waits for the end of a restart.
     pub(crate) fn is_deferrable(&self) -> bool {
         let ours = self.replica.origin.open.capabilities.graceful_restart;
         ours.is_some_and(|it| !it.families.is_empty())

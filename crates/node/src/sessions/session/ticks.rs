@@ -25,6 +25,9 @@ impl Session {
         let stale_second = self.reader.stale.get().second();
         (self.timers).run(tick, sample, stale_second, &mut self.replica, &self.fsm);
         self.transport.detour.held_for = self.timers.held_for();
+        if let Some(time) = self.timers.long_silence(&self.fsm) {
+            self.note_silence(time, tick.now);
+        }
         let mut heard = (sample, self.transport.tcp.stalls());
         // It is not the peer's fault that its output waits for a turn.
         if self.transport.is_in_line() {

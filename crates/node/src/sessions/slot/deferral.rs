@@ -1,8 +1,9 @@
 //! A group's part in a [restart](cluster::Restart) of the router: it notices an outage that peers may have
 //! taken for one, and tells all nodes which of its peers have sent their tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::Family::LinkState;
@@ -13,7 +14,7 @@ use super::owner::Stage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::feed::Feed;
 use crate::senders::{Producer, Senders};
-use crate::sessions::session::{Replica, Session, time_between_keepalives};
+use crate::sessions::session::{Replica, Session, Withheld, time_between_keepalives};
 use crate::view::View;
 
 /// An outage has lasted up to this long when a lease ends, or a gateway counts as lost.
@@ -23,8 +24,6 @@ const LONGEST_LONE_CUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Deferral {
-    /// After an outage: the number of the restart before it, and when to tell the log again.
-    outage: Option<(u32, Instant)>,
     /// The least of its sessions and their copies, as of the last tick with a lease. Resets that have waited
     /// out an outage can end them before the next lease comes.
     patience: Option<Duration>,
@@ -40,7 +39,6 @@ impl Deferral {
             (view.map.in_service()).any(|it| view.map.tenure(it) != old.map.tenure(it));
         (self.told)
             .retain(|&slot, _| !has_entered && view.slot(slot).epoch == old.slot(slot).epoch);
-        (self.outage).take_if(|(number, _)| *number != view.map.restart.number);
         // A majority that serves on takes this node's copies away.
         if !view.map.duty.speaks()
             || !(view.map.slots.iter()).any(|slot| slot.copies().any(|it| it == view.me))
@@ -51,9 +49,21 @@ impl Deferral {
 }
 
 impl Slots {
-    /// Whether the first tables of peers with graceful restart must wait.
-    pub(crate) fn is_deferring(&self) -> bool {
-        self.view.is_restarting() || self.deferral.outage.is_some()
+    /// Whether a restart is running, or about to.
+    pub(super) fn is_deferring(&self) -> bool {
+        self.view.is_restarting() || self.withholding.outage.is_some()
+    }
+
+    pub(crate) fn is_deferred(&self, session: &Session) -> bool {
+        self.withholding.of(&self.view, session, false) != Withheld::Nothing
+    }
+
+    pub(crate) fn handle_cut_off_peers(&mut self, peers: Arc<BTreeSet<IpAddr>>) {
+        if !std::mem::replace(&mut self.withholding.cut_off, peers)
+            .is_subset(&self.withholding.cut_off)
+        {
+            self.wake_all();
+        }
     }
 
     /// The node has a lease again, after a `gap`.
@@ -82,14 +92,14 @@ impl Slots {
                     .is_some_and(|it| (now - since).min(replica.unheard_for()) >= it);
         }
         self.deferral.cut_off_since = is_cut_off.then_some(since);
-        if is_outage && !self.is_deferring() {
+        if is_outage && !self.withholding.concerns_all(&self.view) {
             self.note_outage(now);
         }
     }
 
     fn note_outage(&mut self, now: Instant) {
         if self.view.config.restart.deferral_time > 0 {
-            self.deferral.outage = Some((self.view.map.restart.number, now));
+            self.withholding.outage = Some((self.view.map.restart.number, now));
         }
     }
 
@@ -106,7 +116,7 @@ impl Slots {
         }
         self.deferral.patience.take_if(|_| !has_patience);
         let (view, deferral) = (&self.view, &mut self.deferral);
-        if let Some((_, due)) = deferral.outage.as_mut().filter(|it| it.1 <= now) {
+        if let Some((_, due)) = self.withholding.outage.as_mut().filter(|it| it.1 <= now) {
             *due = now + REPEAT_INTERVAL;
             let report = RestartReport::new(&view.map, RestartFinding::Outage);
             self.output.requests.push(Request::Restart(report));
@@ -128,6 +138,11 @@ impl Slots {
                 ..Senders::default()
             };
             for session in &owner.sessions {
+                if session.replica.phase.established().is_some() {
+                    senders
+                        .connected
+                        .insert(session.address(), session.replica.id);
+                }
                 if session.fsm.is_routing() && session.replica.routes.live_len() > 0 {
                     senders.with_routes.insert(session.address());
                 }
@@ -145,8 +160,8 @@ impl Slots {
                 owner.sessions.wake_all();
             }
             for session in owner.sessions.awake_mut().filter(|_| view.is_restarting()) {
-                if session.has_sent_table(senders.restart, now) {
-                    senders.done.insert(session.address());
+                if let Some(table) = session.sent_table(senders.restart, now) {
+                    senders.done.insert(session.address(), table);
                 }
                 senders.is_reached |= session.has_answered(senders.restart);
                 if let Some(routes) = session.routes_on_demand() {
@@ -171,8 +186,6 @@ fn patience(replica: &Replica) -> Option<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::super::copy::SlotReplica;
     use super::*;
     use crate::sessions::session::tests::{CONFIG, taken_over};

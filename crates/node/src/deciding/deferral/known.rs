@@ -1,0 +1,90 @@
+//! The peers that had routes before a restart, by this node's memory or disk, and by the other nodes'.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use cluster::NodeId;
+
+use crate::clock::TICK;
+use crate::view::View;
+
+/// A peer stays known for ten seconds after its routes have gone, as an outage ends sessions before the log says so.
+const FORGET_AFTER_TICKS: u32 = (10_000 / TICK.as_millis()) as u32;
+
+#[derive(Default)]
+pub(crate) struct KnownPeers {
+    pub(super) all: BTreeSet<IpAddr>,
+    has_changed: bool,
+    /// Those that have no routes now, and for how many ticks that has been so outside a restart.
+    absent: BTreeMap<IpAddr, u32>,
+    /// The list with which this node entered the generation, and the others', until no restart is running.
+    pub(super) own_list: Option<BTreeSet<IpAddr>>,
+    other_lists: BTreeMap<NodeId, BTreeSet<IpAddr>>,
+}
+
+impl KnownPeers {
+    /// Takes the list that an earlier process has saved.
+    pub(crate) fn load(&mut self, peers: Vec<IpAddr>) {
+        self.add(peers);
+        self.own_list = Some(self.all.clone());
+    }
+
+    /// All of them, if they have changed since the last call.
+    pub(crate) fn poll_changed(&mut self) -> Option<Vec<IpAddr>> {
+        std::mem::take(&mut self.has_changed).then(|| self.all.iter().copied().collect())
+    }
+
+    fn add(&mut self, peers: Vec<IpAddr>) {
+        let had = self.all.len();
+        let new = peers.into_iter().filter(|&it| self.all.insert(it));
+        self.absent.extend(new.map(|it| (it, 0)));
+        self.has_changed |= self.all.len() > had;
+    }
+
+    /// Adds another node's. Every majority has a node that was in service when the outage began.
+    /// So a peer that the lists of a majority lack had no routes then, and only an old disk names it.
+    pub(super) fn merge(
+        &mut self,
+        peers: Vec<IpAddr>,
+        list: Option<(NodeId, BTreeSet<IpAddr>)>,
+        view: &View,
+    ) {
+        self.add(peers);
+        self.other_lists.extend(list);
+        let is_outvoted = |peer: &IpAddr, _: &mut u32| {
+            let lists = self.other_lists.values().chain(&self.own_list);
+            2 * lists.filter(|it| !it.contains(peer)).count() > view.map.nodes.len()
+        };
+        for (peer, _) in self.absent.extract_if(.., is_outvoted) {
+            self.has_changed |= self.all.remove(&peer);
+        }
+    }
+
+    pub(super) fn leave_generation(&mut self) {
+        self.absent = self.all.iter().map(|&it| (it, 0)).collect();
+        // A node that knows nobody may have come with an empty disk.
+        self.own_list = Some(self.all.clone()).filter(|it| !it.is_empty());
+        self.other_lists.clear();
+    }
+
+    /// The peers of one slot that have routes have changed.
+    pub(super) fn follow(&mut self, before: &BTreeSet<IpAddr>, after: &BTreeSet<IpAddr>) {
+        (self.absent).extend(before.difference(after).map(|&it| (it, 0)));
+        for peer in after.difference(before) {
+            self.absent.remove(peer);
+            self.has_changed |= self.all.insert(*peer);
+        }
+    }
+
+    /// Call it at each tick at which a peer's absence says something about that peer.
+    pub(super) fn forget_absent(&mut self, is_cut_off: impl Fn(IpAddr) -> bool) {
+        (self.own_list, self.other_lists) = Default::default();
+        let is_due = |&peer: &IpAddr, ticks: &mut u32| {
+            *ticks += 1;
+            *ticks >= FORGET_AFTER_TICKS && !is_cut_off(peer)
+        };
+        for (peer, _) in self.absent.extract_if(.., is_due) {
+            self.has_changed |= self.all.remove(&peer);
+        }
+    }
+}

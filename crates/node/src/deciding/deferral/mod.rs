@@ -1,0 +1,315 @@
+//! A node's answer to whether a [restart](cluster::Restart) of the router may end.
+//!
+//! The node knows which peers had routes, from its memory or its disk. A slot's owner says that a peer
+//! is done behind that peer's routes in the feed. So once all are done, this node's shards have all
+//! their paths, and it is ready when the decisions that follow have come back from the log.
+
+mod known;
+mod outages;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use cluster::{NodeId, Request, RestartFinding, RestartReport, RestartStage, SlotId, slot_of};
+use rib::{LocRib, LogIndex};
+
+use super::decider::Decider;
+use crate::clock::REPEAT_INTERVAL;
+use crate::senders::{Missing, Producer, QUIET_TIME, Senders, Table};
+use crate::view::View;
+use known::KnownPeers;
+use outages::Outages;
+
+/// Routes wait for so long at most, which leaves half of P3's 30 s for sending them. If the sources
+/// return by then, no client has a best path that it kept replaced by a worse one.
+const ROUTE_DEFERRAL: Duration = Duration::from_secs(15);
+/// Once no input is awaited, the nodes have so long to decide on what they have.
+const DECIDING_TIME: Duration = Duration::from_secs(30);
+const NAMED_IN_LOG: usize = 10;
+
+/// It outlives generations.
+#[derive(Default)]
+pub(crate) struct Deferral {
+    pub(crate) known: KnownPeers,
+    pub(super) outages: Outages,
+    slots: BTreeMap<SlotId, Senders>,
+    /// The number of a restart, and for how long it had waited at some moment. That counts from
+    /// when the first peer is reached, as the network may return long after the nodes.
+    timer: Option<(u32, Duration, Instant)>,
+    wait: Option<Wait>,
+    reported: Option<((u32, RestartStage, RestartFinding), Instant)>,
+}
+
+struct Wait {
+    number: u32,
+    /// The least that an awaited peer must have sent.
+    needed: Table,
+    /// Since when the time of every input has been up.
+    overdue_since: Option<Instant>,
+    stage: Stage,
+    /// Once all peers are done: how many routes have come in answer to memberships, and since when.
+    on_demand: Option<(usize, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Receiving,
+    /// Until the routes that were postponed at this index have been decided.
+    Postponed(LogIndex),
+    /// Until so many routes have had their turn.
+    Deciding(u64),
+    /// Until so many more proposals have returned.
+    Committing(usize),
+}
+
+impl Deferral {
+    /// What another node may lack, as it has an empty disk or has been out of service.
+    pub(super) fn missing(&self, view: &View, now: Instant) -> Option<Missing> {
+        let mut missing = Missing {
+            outages: self.outages.all.clone(),
+            ..Missing::default()
+        };
+        if view.is_restarting() {
+            missing.known.extend(&self.known.all);
+            missing.own_list = self.known.own_list.clone();
+            missing.waited = (self.waited(view, now)).map(|it| (view.map.restart.number, it));
+        }
+        let has_news = view.is_restarting() || !missing.outages.is_empty();
+        (has_news && view.tenure().is_some()).then_some(missing)
+    }
+
+    pub(super) fn handle_missing(
+        &mut self,
+        from: NodeId,
+        missing: Missing,
+        view: &View,
+        now: Instant,
+    ) {
+        (self.known).merge(missing.known, missing.own_list.map(|it| (from, it)), view);
+        if let Some((number, waited)) = missing.waited
+            && number == view.map.restart.number
+            && Some(waited) > self.waited(view, now)
+        {
+            self.timer = Some((number, waited, now));
+        }
+        self.outages.merge(missing.outages);
+    }
+
+    fn waited(&self, view: &View, now: Instant) -> Option<Duration> {
+        let (number, waited, at) = self.timer?;
+        (number == view.map.restart.number).then(|| waited + (now - at))
+    }
+
+    pub(super) fn leave(&mut self) {
+        self.known.leave_generation();
+        self.outages.clear();
+        (self.slots, self.timer, self.wait, self.reported) = Default::default();
+    }
+
+    pub(super) fn follow(&mut self, old: &View, view: &View) {
+        // A report answers for the shards that the node has under its map.
+        if let Some(wait) = (self.wait.as_mut()).filter(|_| old.map.shards != view.map.shards) {
+            wait.stage = Stage::Receiving;
+        }
+        if view.tenure() != old.tenure() {
+            self.outages.clear();
+        }
+        // To its peers, a slot that has lost all its copies has fallen silent.
+        let is_lost = |&it: &SlotId| view.slot(it).born != old.slot(it).born;
+        for slot in Vec::from_iter(self.slots.keys().copied().filter(is_lost)) {
+            for peer in self.slots[&slot].connected.clone().into_keys() {
+                self.handle_loss(peer, REPEAT_INTERVAL, view);
+            }
+        }
+    }
+
+    pub(super) fn handle_loss(&mut self, peer: IpAddr, silence: Duration, view: &View) {
+        if view.map.duty.speaks() {
+            (self.outages).handle_loss(peer, self.known.all.contains(&peer), silence, view);
+        }
+    }
+
+    pub(super) fn handle_senders(&mut self, slot: SlotId, senders: Senders) {
+        let before = self.slots.remove(&slot).unwrap_or_default();
+        self.known.follow(&before.with_routes, &senders.with_routes);
+        for (peer, session) in &senders.connected {
+            if before.connected.get(peer) != Some(session) {
+                self.outages.handle_return(*peer);
+            }
+        }
+        self.slots.insert(slot, senders);
+    }
+
+    pub(super) fn handle_applied(&mut self, proposals: usize) {
+        if let Some(Stage::Committing(left)) = self.wait.as_mut().map(|it| &mut it.stage) {
+            *left = left.saturating_sub(proposals);
+        }
+    }
+
+    pub(super) fn producers(&self) -> impl Iterator<Item = Producer> {
+        self.slots.values().flat_map(|it| &it.producers).copied()
+    }
+
+    /// The peers whose tables the restart still waits for.
+    pub(crate) fn awaited(&self, view: &View) -> BTreeSet<IpAddr> {
+        self.short_of(Table::Whole, view).collect()
+    }
+
+    fn short_of(&self, needed: Table, view: &View) -> impl Iterator<Item = IpAddr> {
+        let restart = &view.map.restart;
+        let sent = |peer: IpAddr| {
+            let senders =
+                (self.slots.get(&slot_of(peer))).filter(|it| it.restart == restart.number);
+            senders?.done.get(&peer).copied()
+        };
+        let known = (!restart.is_partial).then_some(&self.known.all);
+        let sources = known.into_iter().flatten().chain(self.outages.awaited());
+        (view
+            .is_restarting()
+            .then_some(sources)
+            .into_iter()
+            .flatten()
+            .copied())
+        .filter(move |&it| sent(it) < Some(needed) && view.config.peer(it).is_some())
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        view: &View,
+        decided: (&Decider, &LocRib),
+        now: Instant,
+    ) -> Option<Request> {
+        let restart = &view.map.restart;
+        let ended = (self.wait).take_if(|it| !restart.is_running() || it.number != restart.number);
+        let has_answered = (self.wait.as_ref())
+            .is_some_and(|it| it.needed == Table::Whole && it.stage == Stage::Committing(0));
+        self.outages.tick(view, has_answered);
+        // A node that is out of service hears of no peer, and a silent cluster's peers are with another.
+        if (!restart.is_running() || restart.is_partial)
+            && view.tenure().is_some()
+            && view.map.duty.speaks()
+        {
+            (self.known).forget_absent(|it| self.outages.cut_off.contains(&it));
+        }
+        let finding = if restart.is_running() {
+            self.review(view, decided, now)?
+        } else {
+            if ended.is_some() && !self.known.all.is_empty() {
+                tracing::info!("the restart is over");
+            }
+            self.outages.awaited().next()?;
+            RestartFinding::PartialOutage
+        };
+        let report = (restart.number, restart.stage, finding);
+        let is_repeat =
+            (self.reported).is_some_and(|(it, at)| it == report && now < at + REPEAT_INTERVAL);
+        if is_repeat || view.tenure().is_none() {
+            return None;
+        }
+        self.reported = Some((report, now));
+        Some(Request::Restart(RestartReport::new(&view.map, finding)))
+    }
+
+    /// The rule for End-of-RIB: every input is whole, or has had its own time. That is
+    /// `deferral_time` for the peers' tables, and `rpki.startup_wait` for the ROAs.
+    fn review(
+        &mut self,
+        view: &View,
+        (decider, table): (&Decider, &LocRib),
+        now: Instant,
+    ) -> Option<RestartFinding> {
+        let restart = &view.map.restart;
+        if !view.is_restarting() {
+            return Some(RestartFinding::Timeout);
+        }
+        let is_reached = |it: &Senders| it.is_reached && it.restart == restart.number;
+        if self.waited(view, now).is_none() && self.slots.values().any(is_reached) {
+            self.timer = Some((restart.number, Duration::ZERO, now));
+        }
+        let waited = self.waited(view, now).unwrap_or_default();
+        let longest = Duration::from_secs(view.config.restart.deferral_time.into());
+        // An absent peer must leave time for those that send their routes only after our End-of-RIB.
+        let (needed, limit) = match restart.stage {
+            RestartStage::AwaitingRestartingPeers => (Table::Whole, longest),
+            _ => (Table::Paused, longest * 5 / 6),
+        };
+        let is_overdue = waited >= longest && !decider.shards.awaits_roas();
+        self.warn_of_awaited(view, is_overdue);
+        let awaits_peers = waited < limit && self.short_of(needed, view).next().is_some();
+        let awaits_costs = decider.shards.lacks_costs() && self.producers().next().is_some();
+        let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
+        let wait = self.wait.get_or_insert(Wait {
+            number: restart.number,
+            needed,
+            overdue_since: None,
+            stage: Stage::Receiving,
+            on_demand: None,
+        });
+        if std::mem::replace(&mut wait.needed, needed) != needed {
+            wait.stage = Stage::Receiving;
+        }
+        let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
+        let on_demand =
+            on_demand.filter(|_| has_all && waited < limit && !self.known.all.is_empty());
+        let is_quiet = wait.is_quiet(on_demand, now);
+        wait.advance(has_all && is_quiet, decider, table);
+        wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
+        if restart.stage == RestartStage::DeferringRoutes && waited >= ROUTE_DEFERRAL.min(longest) {
+            Some(RestartFinding::RoutesAreDue)
+        } else if wait
+            .overdue_since
+            .is_some_and(|it| now >= it + DECIDING_TIME)
+        {
+            Some(RestartFinding::Timeout)
+        } else {
+            (wait.stage == Stage::Committing(0)).then_some(RestartFinding::Ready(view.me))
+        }
+    }
+
+    fn warn_of_awaited(&self, view: &View, is_overdue: bool) {
+        if (self.wait.as_ref()).is_some_and(|it| !is_overdue || it.overdue_since.is_some()) {
+            return;
+        }
+        let (awaited, most_s) = (self.awaited(view), view.config.restart.deferral_time);
+        let (count, some) = (
+            awaited.len(),
+            Vec::from_iter(awaited.iter().take(NAMED_IN_LOG)),
+        );
+        match (count, is_overdue) {
+            (0, _) => {}
+            (_, true) => tracing::warn!(
+                "`deferral_time` is over without the tables of {count} peers, such as {some:?}"
+            ),
+            (_, false) => tracing::warn!(
+                "after an outage, peers with graceful restart are sent no End-of-RIB until {count} \
+                 known peers have sent their tables, or for {most_s} s"
+            ),
+        }
+    }
+}
+
+impl Wait {
+    /// The last peer's memberships can draw routes from peers that are done, and no marker follows those.
+    fn is_quiet(&mut self, routes: Option<usize>, now: Instant) -> bool {
+        self.on_demand.take_if(|it| Some(it.0) != routes);
+        routes.is_none_or(|it| now >= self.on_demand.get_or_insert((it, now)).1 + QUIET_TIME)
+    }
+
+    fn advance(&mut self, has_all: bool, decider: &Decider, table: &LocRib) {
+        let (turns, backlog) = (decider.shards.turns(), decider.shards.backlog() as u64);
+        let postponed = table.postponed_since();
+        self.stage = match self.stage {
+            _ if !has_all => Stage::Receiving,
+            Stage::Receiving if postponed.is_some() => Stage::Postponed(table.changed()),
+            Stage::Postponed(at) if postponed.is_some_and(|it| it <= at) => self.stage,
+            Stage::Receiving | Stage::Postponed(_) => Stage::Deciding(turns + backlog),
+            Stage::Deciding(last) if turns >= last || backlog == 0 => {
+                Stage::Committing(decider.proposals.in_flight())
+            }
+            stage => stage,
+        };
+    }
+}

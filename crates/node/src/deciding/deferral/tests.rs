@@ -1,0 +1,247 @@
+//! When one node ends a restart.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::clock::TICK;
+
+const PEER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7));
+
+struct Node {
+    deferral: Deferral,
+    view: View,
+    decider: Decider,
+    table: LocRib,
+    now: Instant,
+}
+
+impl Node {
+    /// It has no shard, and remembers one peer of a range.
+    fn new() -> Node {
+        Node::with("", "")
+    }
+
+    fn with(group: &str, rest: &str) -> Node {
+        let text = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+                group.all = { role = 'client', graceful_restart = true }
+                peer = [{ address = '10.0.0.0/24', group = 'all' }]";
+        let text = text.replace("= true", &format!("= true{group}")) + "\n" + rest;
+        let (view, now) = (
+            View::lone(config::Config::parse(&text).unwrap()),
+            Instant::now(),
+        );
+        let (mut deferral, mut decider) = (Deferral::default(), Decider::new(&view));
+        let mesh = &mut crate::mesh::Mesh::new(view.me, TICK);
+        decider.step(
+            &crate::Threads::new(1).loc_rib(),
+            mesh,
+            &view,
+            &mut Default::default(),
+            now,
+        );
+        deferral.known.load(vec![PEER, [192, 0, 2, 1].into()]);
+        assert_eq!(deferral.known.poll_changed().map(|it| it.len()), Some(2));
+        Node {
+            deferral,
+            view,
+            decider,
+            table: LocRib::default(),
+            now,
+        }
+    }
+
+    fn restart(&mut self) {
+        let map = Arc::make_mut(&mut self.view.map);
+        RestartReport::new(map, RestartFinding::Outage).apply(map);
+    }
+
+    fn is_restarting_after(&mut self, seconds: u64) -> bool {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now += TICK;
+            if let Some(Request::Restart(it)) =
+                self.deferral
+                    .tick(&self.view, (&self.decider, &self.table), self.now)
+            {
+                it.apply(Arc::make_mut(&mut self.view.map));
+            }
+        }
+        self.view.is_restarting()
+    }
+}
+
+#[test]
+fn only_a_table_of_this_restart_ends_it_and_no_unconfigured_peer_is_awaited() {
+    let mut node = Node::new();
+    node.restart();
+    for (restart, goes_on) in [(0, true), (1, false)] {
+        let (with_routes, done) = ([PEER].into(), [(PEER, Table::Whole)].into());
+        (node.deferral).handle_senders(
+            slot_of(PEER),
+            Senders {
+                with_routes,
+                restart,
+                done,
+                is_reached: true,
+                ..Senders::default()
+            },
+        );
+        assert_eq!(node.is_restarting_after(1), goes_on);
+    }
+}
+
+/// Bug 610.
+#[test]
+fn routes_that_the_last_peers_memberships_draw_are_awaited() {
+    let mut node = Node::new();
+    node.restart();
+    for (is_done, routes, seconds) in [(false, 0, 20), (true, 0, 4), (true, 9, 4)] {
+        let senders = Senders {
+            restart: 1,
+            done: is_done
+                .then_some((PEER, Table::Whole))
+                .into_iter()
+                .collect(),
+            on_demand: Some(routes),
+            ..Senders::default()
+        };
+        node.deferral.handle_senders(slot_of(PEER), senders);
+        assert!(node.is_restarting_after(seconds));
+    }
+    assert!(!node.is_restarting_after(2));
+}
+
+#[test]
+fn a_peer_that_never_returns_is_awaited_for_the_deferral_time_and_then_forgotten() {
+    let mut node = Node::new();
+    node.restart();
+    assert!(node.is_restarting_after(600));
+    let first = Senders {
+        restart: 1,
+        is_reached: true,
+        ..Senders::default()
+    };
+    node.deferral.handle_senders(SlotId(0), first);
+    assert!(node.is_restarting_after(179) && !node.is_restarting_after(2));
+    assert_eq!(node.deferral.known.poll_changed(), None);
+    assert!(!node.is_restarting_after(10));
+    assert_eq!(node.deferral.known.poll_changed(), Some(Vec::new()));
+}
+
+const CLIENT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 8));
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Node {
+    fn connect(&mut self, peer: IpAddr, table: Option<Table>) {
+        let senders = Senders {
+            restart: self.view.map.restart.number,
+            connected: [(peer, rib::SessionId(1))].into(),
+            done: table.map(|it| (peer, it)).into_iter().collect(),
+            is_reached: true,
+            ..Senders::default()
+        };
+        self.deferral.handle_senders(slot_of(peer), senders);
+    }
+
+    fn restarted(mut self) -> Node {
+        self.restart();
+        self.connect(CLIENT, None);
+        self
+    }
+
+    fn stage_after(&mut self, seconds: u64) -> Option<RestartStage> {
+        (self.is_restarting_after(seconds)).then_some(self.view.map.restart.stage)
+    }
+}
+
+/// Bug 937.
+#[test]
+fn an_absent_peer_defers_routes_only_briefly() {
+    let mut node = Node::new().restarted();
+    assert_eq!(node.stage_after(14), Some(RestartStage::DeferringRoutes));
+    assert_eq!(node.stage_after(2), Some(RestartStage::AwaitingTables));
+}
+
+/// Bug 936.
+#[test]
+fn a_restarting_peer_gets_end_of_rib_first_and_the_others_wait_for_its_own() {
+    let mut node = Node::new().restarted();
+    node.connect(PEER, Some(Table::Paused));
+    for seconds in [1, 60] {
+        assert_eq!(
+            node.stage_after(seconds),
+            Some(RestartStage::AwaitingRestartingPeers)
+        );
+    }
+    node.connect(PEER, Some(Table::Whole));
+    assert_eq!(node.stage_after(1), None);
+}
+
+/// Bug 930.
+#[test]
+fn the_deferral_time_does_not_end_the_wait_for_roas() {
+    let rest = "rpki.caches = ['127.0.0.1:323']
+        policy.in = { default = 'accept', term = [{ match.rpki = ['invalid'], then.action = 'reject' }] }";
+    let mut node = Node::with(", import = 'in'", rest).restarted();
+    node.connect(PEER, Some(Table::Whole));
+    assert!(node.is_restarting_after(600));
+}
+
+/// Bugs 928 and 929.
+#[test]
+fn a_returning_client_waits_for_a_source_only_if_both_were_silent_together() {
+    for (apart_s, waits) in [(8, true), (11, false)] {
+        let mut node = Node::new();
+        node.deferral.handle_loss(PEER, 9 * SECOND, &node.view);
+        assert!(!node.is_restarting_after(apart_s));
+        node.deferral.handle_loss(CLIENT, 9 * SECOND, &node.view);
+        assert_eq!(
+            node.deferral
+                .outages
+                .poll_cut_off()
+                .unwrap()
+                .contains(&CLIENT),
+            waits
+        );
+        assert!(!node.is_restarting_after(50));
+        node.connect(CLIENT, None);
+        assert_eq!(node.is_restarting_after(20), waits);
+        node.connect(PEER, Some(Table::Whole));
+        assert!(!node.is_restarting_after(1));
+        node.deferral.outages.poll_cut_off();
+        assert!(node.deferral.outages.cut_off.is_empty());
+    }
+}
+
+/// Bug 932.
+#[test]
+fn a_silent_cluster_forgets_no_peer() {
+    let mut node = Node::new();
+    Arc::make_mut(&mut node.view.map).duty = cluster::Duty::Released(1);
+    assert!(!node.is_restarting_after(60));
+    assert!(node.deferral.known.all.contains(&PEER));
+}
+
+/// Bug 940.
+#[test]
+fn a_node_that_enters_service_is_told_how_long_the_restart_has_waited() {
+    let (mut old, mut new) = (Node::new().restarted(), Node::new().restarted());
+    assert!(old.is_restarting_after(100));
+    let missing = old.deferral.missing(&old.view, old.now).unwrap();
+    (new.deferral).handle_missing(NodeId::of("b"), missing, &new.view, new.now);
+    assert!(new.is_restarting_after(79) && !new.is_restarting_after(2));
+}
+
+/// Bug 938.
+#[test]
+fn a_peer_that_most_lists_lack_is_not_awaited_but_a_lost_list_says_nothing() {
+    for (own_list, is_awaited) in [(Some(BTreeSet::new()), false), (None, true)] {
+        let mut node = Node::new().restarted();
+        let missing = Missing {
+            own_list,
+            ..Missing::default()
+        };
+        (node.deferral).handle_missing(NodeId::of("b"), missing, &node.view, node.now);
+        assert_eq!(node.is_restarting_after(1), is_awaited);
+    }
+}
