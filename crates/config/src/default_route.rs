@@ -57,10 +57,14 @@ pub(crate) fn of(
         } else {
             attrs.local_pref.get_or_insert(DEFAULT_LOCAL_PREF);
         }
-        let (bytes, problem) = (attrs.to_bytes(), "this default route is too long");
+        let (len, problem) = (attrs.to_bytes().len(), "this default route is too long");
         let remedy = "let `default_originate.policy` add less to it";
-        require(bytes.len() <= MOST_BYTES, next_hops, problem, remedy)?;
-        Ok((family, bytes.into()))
+        require(len <= MOST_BYTES, next_hops, problem, remedy)?;
+        if let Some(role) = &group.local_role {
+            // RFC 9234 section 5. Only a marked route can leak, and no policy can mark this one.
+            role.release(&mut attrs, router.asn);
+        }
+        Ok((family, attrs.to_bytes().into()))
     };
     one_of_each_family(next_hops)?
         .into_iter()

@@ -453,3 +453,22 @@ fn a_next_hop_that_a_learned_igp_lacks_costs_the_most() {
     let config = Config::parse(&format!("{router}\nigp.routers = ['10.0.0.1']")).unwrap();
     assert_eq!(config.igp().cost(ip("192.0.2.1")), u32::MAX);
 }
+
+/// Bug 918.
+#[test]
+fn an_originated_default_route_is_marked_as_our_role_requires() {
+    let mark = |role: &str| {
+        let config = parse(&format!(
+            "group.g = {{ role = 'ebgp', local_role = '{role}', default_originate.next_hops = ['9.9.9.9'] }}
+            peer = [{{ address = '10.0.0.1', group = 'g' }}]"
+        ));
+        let group = &config.peer(ip("10.0.0.1")).unwrap().group;
+        let attrs = Attributes::parse(group.default_route(bgp::Family::Ipv4).unwrap());
+        attrs.unwrap().others == [0xC0, 35, 4, 0, 0, 0xFD, 0xE8]
+    };
+    assert_eq!(
+        ["provider", "peer", "route-server"].map(mark),
+        [true; 3]
+    );
+    assert_eq!(["customer", "route-server-client"].map(mark), [false; 2]);
+}

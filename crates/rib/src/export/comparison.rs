@@ -55,7 +55,7 @@ impl UpdateGroup {
         buffer: &mut Vec<u8>,
         mut each: impl FnMut(Sent<'_, F>, &mut Vec<u8>),
     ) {
-        if F::is_default_route(key) && self.own_default::<F>(Some(choice.decision)).is_some() {
+        if F::is_default_route(key) && self.own_default().is_some() {
             return;
         }
         for (path_id, path, payload) in self.select(choice) {

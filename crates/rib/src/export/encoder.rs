@@ -8,7 +8,7 @@ mod render;
 
 use std::ops::Range;
 
-use bgp::{Attributes, Payload, Route};
+use bgp::{AttrView, Attributes, Payload, Route};
 use guard::Quarantine;
 use hashbrown::HashMap;
 
@@ -326,7 +326,10 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         offers: &mut Vec<Offer<F::Payload>>,
     ) -> Result<(), Quarantined> {
         offers.clear();
-        if F::is_default_route(key) && self.offer_own_default(group, levels, offers) {
+        if F::is_default_route(key)
+            && let Some(attrs) = group.own_default()
+        {
+            offers.push(self.own_default(group, attrs));
             return Ok(());
         }
         // The one peer that has been offered nothing so far, once all others have.
@@ -369,22 +372,16 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         Ok(())
     }
 
-    /// Returns false if the group originates none.
+    /// Its next hop counts as its source, and so is not sent it (RFC 4271 section 5.1.3).
     #[cold]
-    fn offer_own_default(
-        &mut self,
-        group: &UpdateGroup,
-        levels: &[Level<'a, F::Payload>],
-        offers: &mut Vec<Offer<F::Payload>>,
-    ) -> bool {
-        let own = group.own_default::<F>(levels.first().map(|it| it.choice.decision));
-        offers.extend(own.map(|attrs| Offer {
-            audience: Audience::AllBut(0),
+    fn own_default(&mut self, group: &UpdateGroup, attrs: &[u8]) -> Offer<F::Payload> {
+        let next_hop = AttrView::new(attrs).expect("we wrote them").next_hop();
+        Offer {
+            audience: Audience::AllBut(self.draft.source(next_hop)),
             form: self.draft.own_form(|out| out.extend_from_slice(attrs)),
             path_id: group.has_path_ids().into(),
             payload: F::Payload::default(),
-        }));
-        own.is_some()
+        }
     }
 
     fn has_only_paths_of(

@@ -1,9 +1,11 @@
 //! The default routes that we originate, and routes that return to their source. Peers fail on any repeat.
 
+use std::net::IpAddr;
+
 use bgp::{Family, Prefix};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use super::bench::*;
+use super::{bench::*, wire::Event};
 use crate::{Exporter, test_names as names};
 
 #[test]
@@ -53,7 +55,7 @@ fn our_default_route_and_the_tables_take_turns_without_a_gap_or_a_repeat() {
             let held = Vec::from_iter(held.map(|it| it.1.0.next_hop));
             assert_eq!(
                 held,
-                Vec::from_iter(due.map(|it| std::net::IpAddr::from([it; 4]))),
+                Vec::from_iter(due.map(|it| IpAddr::from([it; 4]))),
                 "{seed} {step}"
             );
             assert!(!has_gone || due.is_none(), "a gap: {seed} {step}");
@@ -80,4 +82,64 @@ fn a_vpn_route_returns_to_its_source_only_with_accept_own() {
     announce(&mut bench, 1);
     bench.configure(config(marks, &[""]));
     assert_eq!(announce(&mut bench, 1), (vec![], vec![vpn]));
+}
+
+/// The next hop of each announcement, and None for each withdrawal.
+fn next_hops(events: Vec<Event>) -> Vec<Option<IpAddr>> {
+    let each = events.into_iter().filter_map(|event| match event {
+        Event::Announce(_, held) => Some(Some(held.0.next_hop)),
+        Event::Withdraw(_) => Some(None),
+        _ => None,
+    });
+    each.collect()
+}
+
+/// Bug 904.
+#[test]
+fn our_default_route_replaces_one_that_the_same_change_takes_from_the_table() {
+    let default: Prefix = "0.0.0.0/0".parse().unwrap();
+    let mut bench = Bench::loaded(40);
+    bench.decide([(default, path(SOURCE, 0, 0))]);
+    let mut peer = bench.joined(Peer::new(1));
+    bench.configure(config("", &["default_originate.next_hops = ['1.1.1.1']"]));
+    bench.withdraw([default]);
+    assert_eq!(next_hops(bench.drain(&mut peer)), [Some([1; 4].into())]);
+    bench.confirm();
+    assert_eq!(bench.drain(&mut peer), []);
+}
+
+/// Bug 905.
+#[test]
+fn our_default_route_takes_a_new_next_hop_once_while_the_tables_flaps() {
+    let default: Prefix = "0.0.0.0/0".parse().unwrap();
+    let mut bench = Bench::new(config("", &["default_originate.next_hops = ['1.1.1.1']"]));
+    let (mut peer, mut events) = (bench.joined(Peer::new(1)), Vec::new());
+    bench.configure(config("", &["default_originate.next_hops = ['2.2.2.2']"]));
+    for _ in 0..2 {
+        bench.decide([(default, path(SOURCE, 0, 0))]);
+        events.extend(bench.drain(&mut peer));
+        bench.withdraw([default]);
+        events.extend(bench.drain(&mut peer));
+    }
+    bench.confirm();
+    events.extend(bench.drain(&mut peer));
+    assert_eq!(next_hops(events), [Some([2; 4].into())]);
+}
+
+/// Bug 919.
+#[test]
+fn our_default_route_is_not_sent_to_its_next_hop() {
+    let via = |n| {
+        config(
+            "",
+            &[&format!("default_originate.next_hops = ['{}']", address(n))],
+        )
+    };
+    let (mut bench, mut peers) = (Bench::new(via(1)), [1, 2].map(Peer::new));
+    let sent = peers.each_mut().map(|it| next_hops(bench.drain(it)));
+    assert_eq!(sent, [vec![], vec![Some(address(1))]]);
+    bench.configure(via(2));
+    bench.confirm();
+    let sent = peers.each_mut().map(|it| next_hops(bench.drain(it)));
+    assert_eq!(sent, [[Some(address(2))], [None]]);
 }
