@@ -47,7 +47,11 @@ pub(crate) const LOADED_ROUTES: usize = sized(8192, 16);
 pub(crate) const BUDGET_PER_ROUTE: usize = sized(80, EXPORT_BYTES);
 /// While a table has had no more than so many in the last second or two, they overtake backlogs wherever they lie.
 pub(crate) const CALM_CHANGES: usize = sized(2048, 12);
-/// None does once the peer has so many ranges in that table.
+/// The places of so many are remembered for peers that ask less often, unless more came in that half second.
+pub(crate) const TRICKLE_CHANGES: usize = sized(512, 8);
+/// So many spans are remembered to which routes have returned from another home.
+pub(crate) const RETURNED_SPANS: usize = sized(4096, 32);
+/// No change overtakes once the peer has so many ranges in that table.
 pub(crate) const MOST_RANGES: usize = sized(512, 24);
 /// The changes in one step of a backlog, unless a single page has more.
 pub(crate) const STEP_CHANGES: usize = sized(4096, 16);

@@ -70,6 +70,12 @@ impl Ranges {
         self.views().map(|it| it.index).max().unwrap_or_default()
     }
 
+    /// The index of the oldest view that is not empty. With none, it is after all others.
+    pub(super) fn oldest(&self) -> LogIndex {
+        let held = self.views().filter(|it| !it.is_empty());
+        held.map(|it| it.index).min().unwrap_or(LogIndex(u64::MAX))
+    }
+
     pub(super) fn at(&self, position: Position) -> View {
         self.0[self.find(position)].1
     }

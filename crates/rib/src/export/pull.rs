@@ -3,8 +3,8 @@
 //! There is one operation, [`Pull::step`]. No answer rests on the order in which ranges get it, but for
 //! one rule: the routes that have moved to another position are withdrawn from their old one first.
 //!
-//! Small changes go first, in all families: those of a table that the peer keeps up with, urgent routes, and,
-//! while a table is calm, its few changes wherever they lie. The backlog follows, the oldest range first, so
+//! Small changes go first, in all families: those of a table that the peer keeps up with, urgent routes, and
+//! what is `overtaking` the backlog from wherever it lies. The backlog follows, the oldest range first, so
 //! a peer that is slower than the churn still gets to every route in one round.
 
 use std::{hash::BuildHasher, sync::Arc};
@@ -27,9 +27,6 @@ use super::{
     update_group::UpdateGroup,
 };
 use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
-
-/// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
-const CHANGE_BYTES: usize = 1 << 10;
 
 /// While the rules outrun a peer, a step of its backlog is no longer than this, which a usual page fits.
 const HASTENED_STEP_BYTES: usize = CHUNK_BYTES / 8;
@@ -109,7 +106,11 @@ impl Pull<'_> {
         let mut backlogs = Vec::new();
         for mut lane in lanes {
             self.begin_refresh(&mut lane);
+            let oldest = lane.holds.ranges.oldest();
             let mut views = self.leave_backlog(&mut lane);
+            if !views.is_empty() {
+                self.send_returned(&mut lane, oldest);
+            }
             if lane.holds.family.is_constrained() {
                 self.wait_out_load(&lane, &mut views);
             }
@@ -201,7 +202,7 @@ impl Pull<'_> {
                 return false;
             }
         }
-        let newest = lane.holds.ranges.newest();
+        let (oldest, newest) = (lane.holds.ranges.oldest(), lane.holds.ranges.newest());
         if lane.source.has_urgent_routes() {
             self.advance_all(lane, Span::URGENT);
         }
@@ -214,42 +215,12 @@ impl Pull<'_> {
                 }
                 self.advance(lane, &past, Span::ALL);
             }
-            self.overtake(lane, newest.max(lane.source.whole_from()));
+            self.overtake(lane, oldest, newest);
         }
         if is_hastened {
             self.pace.step_bytes = self.pace.step_bytes.min(HASTENED_STEP_BYTES);
         }
         true
-    }
-
-    /// Whether a table has lately had few changes. Those can overtake a backlog. Many would give each peer
-    /// views of its own, and so steps that it shares with no other.
-    fn is_calm(&self, lane: &Lane<'_>) -> bool {
-        let most = (self.limits.calm_changes).min(self.pace.step_bytes / CHANGE_BYTES);
-        (lane.source).has_few_changes(lane.source.whole_from(), most)
-    }
-
-    /// Sends the routes that have changed after an index out of their turn. Each splits its range.
-    fn overtake(&mut self, lane: &mut Lane<'_>, after: LogIndex) {
-        let source = lane.source;
-        // A page with a hole is encoded for that peer alone.
-        let (now, is_slow) = (lane.now, self.pace.is_slow);
-        let is_overtaken = |view: View| view != now && (is_slow || !view.is_empty());
-        if source.changed() <= after || !lane.holds.ranges.views().any(is_overtaken) {
-            return;
-        }
-        for place in source.places_changed(after) {
-            // The other sessions' small changes come before this one's backlog.
-            if lane.holds.ranges.len() >= self.limits.most_ranges
-                || !self.steps.has_work_to_spare()
-                || self.tally.sent_bytes >= self.pace.step_bytes
-            {
-                return;
-            }
-            if is_overtaken(lane.holds.ranges.at(place.start)) {
-                self.advance_all(lane, place);
-            }
-        }
     }
 
     pub(super) fn advance_all(&mut self, lane: &mut Lane<'_>, span: Span) {
@@ -567,7 +538,8 @@ impl Pull<'_> {
         // The floor must leave it time to follow.
         self.tally.has_backlog |= unencoded_from > view.index;
         let is_near = scope == Scope::Changed
-            && lane.source.has_few_changes(unencoded_from, most)
+            && (lane.source.has_few_changes(unencoded_from, most)
+                || self.has_missed_little(lane, view))
             && (lane.holds.ranges.len() == 1 || self.is_calm(lane));
         Past {
             view,

@@ -22,7 +22,7 @@ use crate::{
     depths::Depths,
     family::TableFormat,
     limits::{BUSY_PAGE_CHANGES, CHUNK_BYTES, MOST_CHUNKS_OF_A_HOME},
-    loc_rib::{Home, Seen, Table, Value, Versions},
+    loc_rib::{Home, Recent, Seen, Table, Value, Versions},
 };
 
 /// A step that is too long is cut by the positions of so many of its routes.
@@ -112,6 +112,12 @@ pub(super) trait Source {
     /// The positions of those changes, each with those of the same prefix under other RDs.
     fn places_changed(&self, after: LogIndex) -> Vec<Span>;
 
+    /// The places of earlier changes, and of the routes that have moved.
+    fn recent(&self) -> &Recent;
+
+    /// How many changes have followed an index. None if that is too long ago, or before a burst.
+    fn changes_missed(&self, after: LogIndex) -> Option<usize>;
+
     /// The index up to which about so many routes have moved after another. None if none has.
     fn next_moves(&self, after: LogIndex, most: usize) -> Option<LogIndex>;
 
@@ -200,6 +206,14 @@ impl<F: TableFormat> Source for Table<F> {
         places.sort_unstable();
         places.dedup();
         places
+    }
+
+    fn recent(&self) -> &Recent {
+        self.recent()
+    }
+
+    fn changes_missed(&self, after: LogIndex) -> Option<usize> {
+        self.changes_missed(after)
     }
 
     fn next_moves(&self, after: LogIndex, most: usize) -> Option<LogIndex> {

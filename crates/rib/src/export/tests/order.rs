@@ -210,3 +210,65 @@ fn missed_changes_stay_cached_for_long_only_if_a_slow_peer_has_taken_them() {
         assert_eq!(bench.exporter.cached_bytes() > 0, are_slow.contains(&true));
     }
 }
+
+/// Bug 902.
+#[test]
+fn small_changes_overtake_a_first_table_however_late_its_peer_reads() {
+    let (mut bench, mut peer) = (Bench::loaded(1000), Peer::new(1));
+    (0..20).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    bench.tidy(&[&peer]);
+    let sent = announced(&peer.take())[0];
+    let unsent = (0..1000).map(prefix).filter(|&it| peer.med(it).is_none());
+    let changed = Vec::from_iter(unsent.step_by(300));
+    bench.decide(changed.iter().map(|&it| (it, path(SOURCE, 0, 1))));
+    bench.withdraw([sent]);
+    bench.tidy(&[&peer]);
+    bench.pull(&mut peer, ONE_STEP);
+    assert_eq!(peer.med(sent), None);
+    assert!(changed.iter().all(|&it| peer.med(it) == Some(1)));
+}
+
+/// Bug 902. They are more than the peer may have ranges.
+#[test]
+fn a_long_trickle_of_withdrawals_keeps_overtaking_a_first_table() {
+    let (mut bench, mut peer) = (Bench::loaded(4000), Peer::new(1));
+    (0..20).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    bench.tidy(&[&peer]);
+    for name in announced(&peer.take()).into_iter().step_by(2).take(60) {
+        bench.withdraw([name]);
+        bench.tidy(&[&peer]);
+        bench.pull(&mut peer, ONE_STEP);
+        assert_eq!(withdrawn(&peer.take()), [name]);
+    }
+    assert!(!peer.holds.has_first_table());
+}
+
+/// Bug 914.
+#[test]
+fn a_change_overtakes_the_first_table_of_another_family_however_late_its_peer_reads() {
+    let (mut bench, mut peer) = (Bench::loaded(4), Peer::new(1).with_vpn());
+    bench.decide(table(0..1000, 0).map(|(name, path)| (names::vpn(1, name), path)));
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    bench.tidy(&[&peer]);
+    bench.decide(table(0..1, 1));
+    bench.tidy(&[&peer]);
+    bench.pull(&mut peer, ONE_STEP);
+    assert_eq!(peer.med(prefix(0)), Some(1));
+}
+
+/// Bug 903. The table is not calm.
+#[test]
+fn routes_that_return_under_another_origin_go_ahead_of_the_backlog() {
+    let mut bench = Bench::loaded(1000);
+    let mut peer = bench.joined(Peer::new(1));
+    let moved = Vec::from_iter((0..1000).step_by(200));
+    bench.withdraw(moved.iter().map(|&n| prefix(n)));
+    bench.decide(
+        moved
+            .iter()
+            .map(|&n| (prefix(n), path(SOURCE, 5000 + n, 2))),
+    );
+    bench.decide(table(0..1000, 1).filter(|it| moved.iter().all(|&n| prefix(n) != it.0)));
+    bench.pull(&mut peer, ONE_STEP);
+    assert!(moved.iter().all(|&n| peer.med(prefix(n)) == Some(2)));
+}

@@ -1,0 +1,86 @@
+//! The routes that are sent ahead of a peer's backlog, wherever they lie. Each splits its range.
+//!
+//! Those are the few changes of a calm table, and the routes that the peer has lost because they moved.
+
+use ids::LogIndex;
+
+use super::{
+    holds::View,
+    pull::{Lane, Pull},
+};
+use crate::{Span, limits::CHUNK_BYTES};
+
+/// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
+const CHANGE_BYTES: usize = 1 << 10;
+
+impl Pull<'_> {
+    fn most_overtaking(&self) -> usize {
+        (self.limits.calm_changes).min(self.pace.step_bytes / CHANGE_BYTES)
+    }
+
+    /// Whether a table has lately had few changes. Those can overtake a backlog. Many would give each peer
+    /// views of its own, and so steps that it shares with no other.
+    pub(super) fn is_calm(&self, lane: &Lane<'_>) -> bool {
+        (lane.source).has_few_changes(lane.source.whole_from(), self.most_overtaking())
+    }
+
+    /// Whether as few have followed a view, however long the peer has taken to ask again.
+    pub(super) fn has_missed_little(&self, lane: &Lane<'_>, view: View) -> bool {
+        (lane.source.changes_missed(view.index)).is_some_and(|it| it <= self.most_overtaking())
+    }
+
+    /// Sends the latest small changes that a lane lacks. Its views were from `oldest` to `newest` before this pull.
+    pub(super) fn overtake(&mut self, lane: &mut Lane<'_>, oldest: LogIndex, newest: LogIndex) {
+        let source = lane.source;
+        // A page with a hole is encoded for that peer alone.
+        let (now, is_slow) = (lane.now, self.pace.is_slow);
+        let is_overtaken = |view: View| view != now && (is_slow || !view.is_empty());
+        if source.changed() <= oldest || !lane.holds.ranges.views().any(is_overtaken) {
+            return;
+        }
+        let earlier = source.recent().trickle.iter().rev().copied();
+        let earlier = earlier
+            .take(self.most_overtaking())
+            .take_while(|it| it.0 > oldest);
+        let latest = source.places_changed(newest.max(source.whole_from()));
+        for (index, place) in earlier.chain(latest.into_iter().map(|it| (now.index, it))) {
+            // The other sessions' small changes come before this one's backlog.
+            if lane.holds.ranges.len() >= self.limits.most_ranges
+                || !self.steps.has_work_to_spare()
+                || self.tally.sent_bytes >= self.pace.step_bytes
+            {
+                return;
+            }
+            let view = lane.holds.ranges.at(place.start);
+            if view.index < index && is_overtaken(view) {
+                self.advance_all(lane, place);
+            }
+        }
+    }
+
+    /// Announces the routes that have returned under another home after `oldest`. The peer has been sent
+    /// their withdrawals ahead of all else, so these go first too, however busy the table is.
+    pub(super) fn send_returned(&mut self, lane: &mut Lane<'_>, oldest: LogIndex) {
+        // Quick peers share their steps, and soon get round.
+        if !self.pace.is_slow && !self.is_calm(lane) {
+            return;
+        }
+        let source = lane.source;
+        let most_bytes = self.tally.sent_bytes + self.pace.step_bytes.min(CHUNK_BYTES);
+        let returned = &source.recent().returned;
+        for &(index, mut span) in returned.range(returned.partition_point(|it| it.0 <= oldest)..) {
+            if lane.holds.ranges.within(span).all(|it| it.1.index >= index) {
+                continue;
+            }
+            if self.tally.sent_bytes >= most_bytes || !self.steps.has_work_to_spare() {
+                return;
+            }
+            // Whole pages make no more ranges than the backlog itself can.
+            if lane.holds.ranges.len() >= self.limits.most_ranges {
+                let [first, last] = [span.start, span.end - 1].map(|it| source.page_at(it).0);
+                span = Span::new(first.start, last.end);
+            }
+            self.advance_all(lane, span);
+        }
+    }
+}
