@@ -466,9 +466,6 @@ fn an_originated_default_route_is_marked_as_our_role_requires() {
         let attrs = Attributes::parse(group.default_route(bgp::Family::Ipv4).unwrap());
         attrs.unwrap().others == [0xC0, 35, 4, 0, 0, 0xFD, 0xE8]
     };
-    assert_eq!(
-        ["provider", "peer", "route-server"].map(mark),
-        [true; 3]
-    );
+    assert_eq!(["provider", "peer", "route-server"].map(mark), [true; 3]);
     assert_eq!(["customer", "route-server-client"].map(mark), [false; 2]);
 }
