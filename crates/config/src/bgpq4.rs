@@ -5,7 +5,8 @@ use std::fmt::Write;
 use std::path::Path;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Deserializer, de::Error};
+use serde::de::{DeserializeOwned, Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 
 use crate::read_text;
 
@@ -26,11 +27,36 @@ fn length<'de, D: Deserializer<'de>>(value: D) -> Result<Option<u8>, D::Error> {
     u8::deserialize(value).map(Some).map_err(refusal)
 }
 
+/// The lists of a file, by name. `bgpq4` calls every list `NN` by default, so those of one name are joined.
+struct Lists<T>(BTreeMap<String, Vec<T>>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Lists<T> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Vec<T>, A::Error> {
+        while let Some((name, list)) = map.next_entry::<_, Vec<T>>()? {
+            self.0.entry(name).or_default().extend(list);
+        }
+        Ok(self.0.into_values().flatten().collect())
+    }
+}
+
+fn entries<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>, Box<dyn std::error::Error>> {
+    let text = read_text(path)?;
+    let mut json = serde_json::Deserializer::from_str(&text);
+    let all = json.deserialize_map(Lists(BTreeMap::new()))?;
+    json.end()?;
+    Ok(all)
+}
+
 /// The file as a list in TOML.
 pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
-    let lists: BTreeMap<String, Vec<Entry>> = serde_json::from_str(&read_text(path)?)?;
     let mut out = String::from("[");
-    for (position, entry) in lists.values().flatten().enumerate() {
+    for (position, entry) in entries::<Entry>(path)?.iter().enumerate() {
         let separator = if position == 0 { "" } else { ", " };
         write!(out, "{separator}\"{}", entry.prefix)?;
         if entry.exact == entry.shortest.or(entry.longest).is_some() {
@@ -49,6 +75,5 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
 
 /// A file of AS numbers, as `bgpq4 -j -t` writes it, as a list in TOML.
 pub(crate) fn read_asns(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
-    let lists: BTreeMap<String, Vec<u32>> = serde_json::from_str(&read_text(path)?)?;
-    Ok(format!("{:?}", Vec::from_iter(lists.values().flatten())))
+    Ok(format!("{:?}", entries::<u32>(path)?))
 }

@@ -144,3 +144,20 @@ fn no_doubtful_bound_widens_a_prefix_list() {
     let sound = load(r#""exact": false, "less-equal": 24"#).unwrap();
     assert!(sound.text().contains("45.0.0.0/22 ge 22 le 24"));
 }
+
+#[test]
+fn all_lists_of_a_file_count_even_if_they_have_one_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    let sets = "\nprefix_set.l.file = 'l.json'\nas_set.a.file = 'a.json'";
+    write("stratus.toml", &(with("^$") + sets));
+    let list = |prefix| format!(r#""NN": [{{"prefix": "{prefix}", "exact": true}}]"#);
+    write(
+        "l.json",
+        &format!("{{{}, {}}}", list("45.0.0.0/22"), list("2a00::/32")),
+    );
+    write("a.json", r#"{"NN": [7], "NN": [8]}"#);
+    let config = Config::load(folder.path().join("stratus.toml")).unwrap();
+    assert!(config.text().contains(r#"["45.0.0.0/22", "2a00::/32"]"#));
+    assert!(config.text().contains("[7, 8]"));
+}

@@ -207,6 +207,7 @@ fn what_could_never_work_is_refused() {
             "import = 'v', vars.m = 'x'",
             "for the peer 10.0.0.1, `x` is not a number",
         ),
+        ("import = 'v', vars.m = +10", "a sign needs quotes"),
         ("holdtime = 3", "unknown key"),
         ("hold_time = 2", "RFC 4271"),
         ("role = 'client', remove_private_as = 'all'", "iBGP"),

@@ -356,7 +356,7 @@ pub(crate) struct Group {
     pub(crate) export: Option<At<Names>>,
     /// What `${NAME}` stands for in those policies.
     #[serde(default)]
-    pub(crate) vars: BTreeMap<String, Word>,
+    pub(crate) vars: BTreeMap<String, At<Word>>,
     /// Accept an AS path that has our own AS up to so many times, 10 at most. Default: 0.
     pub(crate) allowas_in: Option<At<u8>>,
     /// Send a VPN route back to the peer that announced it, if it has the community `accept-own` (RFC 7611).

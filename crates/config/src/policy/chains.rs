@@ -159,6 +159,9 @@ impl<'a> Policies<'a> {
                 let Some(vars) = vars else {
                     return Ok(Arc::new(Policy::always(Verdict::Accept)));
                 };
+                if let Some(word) = vars.written(variable) {
+                    self.compiler.require_quotes(word, &['+'])?;
+                }
                 values.insert(variable.clone(), vars.get(variable, name)?);
             }
         }

@@ -18,6 +18,8 @@ use crate::check::{Checked, require, resolve};
 use crate::file::{At, Texts, Word};
 use crate::{Validity, Verdict};
 
+const SIGNS: &str = "write a number to set it, or \"+10\" or \"-10\", in quotes, to change it";
+
 /// Compiles the terms of one file.
 pub(super) struct Compiler<'a> {
     pub(super) sets: Sets<'a>,
@@ -260,19 +262,18 @@ impl<'a> Compiler<'a> {
         })
     }
 
+    /// Refuses a number that begins with one of these signs. To TOML, +10 is 10.
+    pub(super) fn require_quotes(&self, word: &At<Word>, signs: &[char]) -> Checked<()> {
+        let is_clear = !self.text[word.span()].starts_with(signs);
+        let is_saved = self.strictness.age == Age::Saved;
+        require(is_clear || is_saved, word, "a sign needs quotes", SIGNS)
+    }
+
     fn adjustment(&self, word: &At<Word>) -> Checked<Adjustment> {
-        let remedy = "write a number to set it, or \"+10\" or \"-10\", in quotes, to change it";
-        // To TOML, +10 is 10.
-        let is_signed = self.text[word.span()].starts_with(['+', '-']);
-        require(
-            !is_signed || self.strictness.age == Age::Saved,
-            word,
-            "a sign needs quotes",
-            remedy,
-        )?;
+        self.require_quotes(word, &['+', '-'])?;
         let text = self.fill(word);
         let problem = || format!("`{}` is not a number from 0 to {}", *text, u32::MAX);
-        Adjustment::parse(&text).ok_or_else(|| text.mistake(problem(), remedy))
+        Adjustment::parse(&text).ok_or_else(|| text.mistake(problem(), SIGNS))
     }
 
     fn edits(&self, then: &At<written::Then>) -> Checked<Vec<Edit>> {

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::written::{Match, Term};
 use crate::check::{Checked, require};
-use crate::file::{self, Word};
+use crate::file::{self, At, Word};
 
 const LONGEST_VALUE: usize = 256;
 const PEER_AS: &str = "peer_as";
 
 /// The values of one peer's variables.
 pub(crate) struct Vars<'a> {
-    written: &'a BTreeMap<String, Word>,
+    written: &'a BTreeMap<String, At<Word>>,
     peer: &'a file::Peer,
 }
 
@@ -23,6 +23,10 @@ impl<'a> Vars<'a> {
         }
     }
 
+    pub(super) fn written(&self, name: &str) -> Option<&At<Word>> {
+        self.written.get(name)
+    }
+
     pub(super) fn get(&self, name: &str, policy: &str) -> Checked<String> {
         let (value, key) = match name {
             PEER_AS => (
@@ -30,7 +34,7 @@ impl<'a> Vars<'a> {
                 "asn".into(),
             ),
             _ => (
-                self.written.get(name).map(Word::to_string),
+                self.written(name).map(|it| it.to_string()),
                 format!("vars.{name}"),
             ),
         };
