@@ -1,5 +1,7 @@
 //! One network, written for each of three routers, must come to the same peers and the same verdicts.
 
+mod exact;
+
 use std::net::IpAddr;
 
 use bgp::{AsPath, Attributes, Prefix};
@@ -15,9 +17,12 @@ fn ip(text: &str) -> IpAddr {
     text.parse().unwrap()
 }
 
+/// The operator accepts whatever the filters lack.
 fn imported(text: &str) -> (Config, Imported) {
     let imported = import(text, Vendor::of(text).unwrap(), &Identity::default()).unwrap();
-    let config = Config::parse_new(&imported.text);
+    let lines = imported.text.split_inclusive('\n');
+    let edited = String::from_iter(lines.filter(|it| !it.starts_with("not_imported")));
+    let config = Config::parse_new(&edited);
     (
         config.unwrap_or_else(|error| panic!("{error}\n{}", imported.text)),
         imported,
@@ -159,6 +164,7 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
     let junos = [
         "path-selection",
         "authentication-key",
+        "10.1.0.0/16",
         "bfd-liveness",
         "local-as",
         "from tag",

@@ -129,12 +129,27 @@ impl Condition {
         Condition::any(permitted)
     }
 
+    pub(super) fn depth(&self) -> usize {
+        1 + match self {
+            Condition::Key(..) => 0,
+            Condition::Not(inner) => inner.depth(),
+            Condition::All(parts) | Condition::Any(parts) => {
+                parts.iter().map(Self::depth).max().unwrap_or(0)
+            }
+        }
+    }
+
     /// Whether it has a key that `is_it`.
     pub(super) fn reads(&self, is_it: &impl Fn(&str) -> bool) -> bool {
+        self.tests(&|key, _| is_it(key))
+    }
+
+    /// The same, by its key and its value.
+    pub(super) fn tests(&self, is_it: &impl Fn(&str, &Value) -> bool) -> bool {
         match self {
-            Condition::Key(key, _) => is_it(key),
-            Condition::Not(inner) => inner.reads(is_it),
-            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(|it| it.reads(is_it)),
+            Condition::Key(key, value) => is_it(key, value),
+            Condition::Not(inner) => inner.tests(is_it),
+            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(|it| it.tests(is_it)),
         }
     }
 

@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use toml::Value;
 
 use super::condition::Condition;
+use super::note::Note;
 use super::policy::{Action, Term, pruned};
 
 pub(super) const UNKNOWN: &str =
@@ -15,6 +16,8 @@ pub(super) const UNKNOWN: &str =
 pub(super) const OWN_BFD: &str =
     "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus also counts the routes that import policy rejects; raise it by those";
+pub(super) const SOFT_LIMIT: &str =
+    "a limit of Stratus's ends the session, so this one is left out";
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
 pub(super) const ONE_AS: &str =
     "Stratus has one AS for all peers, so this session comes up only once the peer expects that";
@@ -29,27 +32,6 @@ pub(super) const NO_CHANGE: &str =
 /// The default of all three routers, in seconds.
 pub(super) const USUAL_RESTART_TIME: u32 = 120;
 
-/// A statement that was not translated.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Note {
-    /// Its line, from 1.
-    pub line: usize,
-    /// The statement, without any password.
-    pub statement: String,
-    /// Why, and what follows from that.
-    pub reason: String,
-}
-
-impl std::fmt::Display for Note {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "line {}: `{}`: {}.",
-            self.line, self.statement, self.reason
-        )
-    }
-}
-
 /// One peer or range, with all that it inherits.
 pub(super) struct Neighbor {
     pub(super) line: usize,
@@ -61,8 +43,12 @@ pub(super) struct Neighbor {
     /// It is asked to keep the reflector's routes, for `restart_time`. By default a router only helps.
     pub(super) restarts: bool,
     pub(super) restart_time: u32,
-    /// Those in which it is sent several paths.
-    add_path_families: BTreeSet<Family>,
+    /// How many paths it is sent, in each family that has ADD-PATH that way.
+    pub(super) sent_paths: BTreeMap<Family, Value>,
+    /// The families in which it may send several.
+    pub(super) received_paths: BTreeSet<Family>,
+    /// The old reflector checks its flowspec rules against unicast routes (RFC 8955 section 6).
+    pub(super) validates_flowspec: bool,
     /// The keys of a group, `role` among them.
     pub(super) settings: BTreeMap<&'static str, Value>,
 }
@@ -78,7 +64,9 @@ impl Neighbor {
             is_disabled: false,
             restarts: false,
             restart_time: USUAL_RESTART_TIME,
-            add_path_families: BTreeSet::new(),
+            sent_paths: BTreeMap::new(),
+            received_paths: BTreeSet::new(),
+            validates_flowspec: false,
             settings: BTreeMap::new(),
         }
     }
@@ -109,8 +97,7 @@ impl Neighbor {
         self.settings.get("role").and_then(Value::as_str) == Some("ebgp")
     }
 
-    /// Each with its limit on prefixes.
-    pub(super) fn set_families(&mut self, each: &BTreeMap<Family, Option<u32>>) {
+    fn set_families(&mut self, each: &BTreeMap<Family, Option<u32>>) {
         self.set(
             "families",
             Vec::from_iter(each.keys().map(Family::to_string)),
@@ -124,17 +111,35 @@ impl Neighbor {
             Some(only) if each.len() == 1 => self.set("max_prefixes", only.clone()),
             Some(_) => self.set("max_prefixes_in", limits),
         }
-        let several = each.keys().filter(|it| self.add_path_families.contains(it));
-        match Vec::from_iter(several.map(Family::to_string)) {
-            none if none.is_empty() => drop(self.settings.remove("add_path.send")),
-            some if some.len() < each.len() => self.set("add_path.families", some),
-            _ => {}
-        }
     }
 
-    pub(super) fn send_paths(&mut self, family: Family, count: impl Into<Value>) {
-        self.add_path_families.insert(family);
-        self.set("add_path.send", count);
+    /// Returns whether our keys say exactly what it has in these families.
+    fn set_add_path(&mut self, families: &BTreeSet<Family>) -> bool {
+        let mut counts = std::mem::take(&mut self.sent_paths);
+        counts.retain(|it, _| families.contains(it));
+        let sent = BTreeSet::from_iter(counts.keys().copied());
+        let received = &self.received_paths & families;
+        let offered = if sent.is_empty() { &received } else { &sent };
+        if !offered.is_disjoint(&received) {
+            self.set("add_path.receive", true);
+        }
+        let count = counts.values().next();
+        self.settings
+            .extend(count.map(|it| ("add_path.send", it.clone())));
+        if !offered.is_empty() && offered != families {
+            self.set(
+                "add_path.families",
+                Vec::from_iter(offered.iter().map(Family::to_string)),
+            );
+        }
+        (received.is_empty() || received == *offered) && counts.values().all(|it| Some(it) == count)
+    }
+
+    pub(super) fn address(&self) -> String {
+        match self.range.prefix_len() == self.range.max_prefix_len() {
+            true => self.range.addr().to_string(),
+            false => self.range.to_string(),
+        }
     }
 }
 
@@ -168,6 +173,9 @@ pub(super) struct Draft {
     pub(super) prefix_sets: BTreeMap<String, Vec<String>>,
     /// What passes all terms of one goes on to the next of its chain.
     pub(super) policies: BTreeMap<String, Vec<Term>>,
+    /// The statements that each policy lacks.
+    pub(super) gaps: BTreeMap<String, BTreeSet<Note>>,
+    next_gaps: BTreeSet<Note>,
     pub(super) notes: BTreeSet<Note>,
     /// The lines that have nothing to do with BGP.
     pub(super) unrelated: BTreeSet<usize>,
@@ -178,23 +186,43 @@ pub(super) struct Draft {
 
 impl Draft {
     pub(super) fn note(&mut self, line: usize, statement: &str, reason: &str) {
-        let is_secret = |word: &&str| {
-            ["password", "key", "secret"]
-                .iter()
-                .any(|it| word.ends_with(it))
+        self.notes.insert(Note::new(line, statement, reason));
+    }
+
+    /// Lists a statement that the next [policy](Draft::policy) lacks.
+    pub(super) fn note_gap(&mut self, line: usize, statement: &str, reason: &str) {
+        self.note(line, statement, reason);
+        self.next_gaps.insert(Note::new(line, statement, reason));
+    }
+
+    /// A group may have a thousand peers, so only the first is listed for each reason.
+    pub(super) fn note_peer(&mut self, neighbor: &Neighbor, reason: &str) {
+        let (line, address) = (neighbor.line, neighbor.address());
+        let Some(group) = &neighbor.group else {
+            return self.note(line, &address, reason);
         };
-        let mut words = Vec::from_iter(statement.split_whitespace().take(30));
-        words.truncate(
-            words
-                .iter()
-                .position(is_secret)
-                .map_or(usize::MAX, |at| at + 1),
-        );
-        self.notes.insert(Note {
-            line,
-            statement: words.join(" ").replace(char::is_control, "?"),
-            reason: reason.to_owned(),
-        });
+        let reason = format!("{reason}; the same may hold for later peers of {group}");
+        if !self.notes.iter().any(|it| it.reason == reason) {
+            self.note(line, &address, &reason);
+        }
+    }
+
+    /// Gives a neighbor its families, each with its limit on prefixes. It must have its role.
+    pub(super) fn set_families(
+        &mut self,
+        neighbor: &mut Neighbor,
+        each: &BTreeMap<Family, Option<u32>>,
+    ) {
+        neighbor.set_families(each);
+        if !neighbor.set_add_path(&each.keys().copied().collect()) {
+            self.note_peer(neighbor, "its ADD-PATH settings differ between families, and Stratus has one set of them, for those in `add_path.families`");
+        }
+        if neighbor.is_external() && each.keys().any(|it| it.is_flowspec()) {
+            match neighbor.validates_flowspec {
+                true => self.note_peer(neighbor, "Stratus does not validate flowspec rules, so it rejects this peer's until you set `accept_flowspec`"),
+                false => neighbor.set("accept_flowspec", true),
+            }
+        }
     }
 
     pub(super) fn add(&mut self, mut neighbor: Neighbor) {
@@ -259,7 +287,35 @@ impl Draft {
 
     /// Likewise for a policy. Returns its name.
     pub(super) fn policy(&mut self, name: &str, terms: Vec<Term>) -> String {
-        insert(&mut self.policies, name, pruned(terms))
+        let name = insert(&mut self.policies, name, pruned(terms));
+        (self.gaps.entry(name.clone()).or_default()).append(&mut self.next_gaps);
+        name
+    }
+
+    pub(super) fn terms<'a>(&'a self, chain: &'a [String]) -> impl Iterator<Item = &'a Term> {
+        chain.iter().flat_map(|name| &self.policies[name])
+    }
+
+    /// Lists the parts of a chain that mean something else in this family than in unicast.
+    fn note_misfits(&mut self, neighbor: &Neighbor, family: Family, chain: &[String]) {
+        let has_prefixes = matches!(family.numbers(), [0, 1 | 2, 1 | 4 | 128]);
+        let tests_prefix = |it: &Term| it.condition.reads(&|key| key.starts_with("prefix"));
+        if !has_prefixes && self.terms(chain).any(tests_prefix) {
+            let reason = format!(
+                "its filter tests the prefix of {family} routes, and routers differ in what that matches; check it"
+            );
+            self.note_peer(neighbor, &reason);
+        }
+        if !Family::UNICAST.contains(&family)
+            && self
+                .terms(chain)
+                .any(|it| it.edits.contains_key("next_hop"))
+        {
+            let reason = format!(
+                "its filter sets the next hop of {family} routes, which Stratus does only in unicast"
+            );
+            self.note_peer(neighbor, &reason);
+        }
     }
 
     pub(super) fn constant(&mut self, action: Action) -> String {
@@ -279,7 +335,7 @@ impl Draft {
         key: &'static str,
         mut each: Vec<(Family, Vec<String>)>,
     ) {
-        for (_, chain) in &mut each {
+        for (family, chain) in &mut each {
             let decides = |name: &String| {
                 self.policies[name]
                     .last()
@@ -291,6 +347,7 @@ impl Draft {
                     .position(decides)
                     .map_or(usize::MAX, |at| at + 1),
             );
+            self.note_misfits(neighbor, *family, chain);
         }
         let mut chain = each.first().map(|it| it.1.clone()).unwrap_or_default();
         if each.iter().any(|it| it.1 != chain) {
@@ -299,6 +356,7 @@ impl Draft {
                 .flat_map(|(family, chain)| chain.iter().map(move |name| (family, name)));
             let of_family = |(family, name): (&Family, &String)| {
                 let guard = Condition::list("family", [family.to_string()]);
+                self.next_gaps = self.gaps[name].clone();
                 let terms = self.policies[name]
                     .iter()
                     .map(|it| it.clone().only_if(guard.clone()));
@@ -314,7 +372,7 @@ impl Draft {
             Action::Accept
         });
         match &chain[..] {
-            [only] if self.policies[only] == [by_default] => {}
+            [only] if self.policies[only] == [by_default] && self.gaps[only].is_empty() => {}
             [only] => neighbor.set(key, only.as_str()),
             _ => neighbor.set(key, chain),
         }

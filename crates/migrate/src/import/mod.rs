@@ -10,13 +10,14 @@ mod condition;
 mod draft;
 mod frr;
 mod junos;
+mod note;
 mod policy;
 mod tokens;
 mod write;
 
 use std::net::{IpAddr, Ipv4Addr};
 
-pub use draft::Note;
+pub use note::Note;
 
 /// The kind of router that a configuration is from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -67,6 +67,7 @@ impl Term {
         let is_changed = |key: &str| match key {
             _ if key.contains("community") => has("add_community") || has("remove_community"),
             _ if key.starts_with("as_path") || key.ends_with("_as") => has("prepend"),
+            "attribute" => has("med"),
             _ => has(key),
         };
         self.action.is_none() && condition.reads(&is_changed)

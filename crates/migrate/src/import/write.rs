@@ -117,17 +117,10 @@ fn usable_neighbors(draft: &mut Draft, addresses: &[IpAddr]) -> Vec<Neighbor> {
         } else {
             return true;
         };
-        draft.note(it.line, &address(it), reason);
+        draft.note(it.line, &it.address(), reason);
         false
     });
     neighbors
-}
-
-fn address(neighbor: &Neighbor) -> String {
-    match neighbor.range.prefix_len() == neighbor.range.max_prefix_len() {
-        true => neighbor.range.addr().to_string(),
-        false => neighbor.range.to_string(),
-    }
 }
 
 /// The group has each key that all its members have, with the value that most of them have.
@@ -146,6 +139,10 @@ fn group(name: &str, members: &[&Neighbor]) -> String {
         let Some(values) = values.collect::<Option<Vec<_>>>() else {
             continue;
         };
+        // A peer's table is merged with its group's, so it could not take a key away.
+        if values.iter().any(|it| it.is_table() && *it != values[0]) {
+            continue;
+        }
         let mut counts = BTreeMap::<String, usize>::new();
         (values.iter()).for_each(|it| *counts.entry(it.to_string()).or_default() += 1);
         let commonest = values
@@ -164,7 +161,7 @@ fn group(name: &str, members: &[&Neighbor]) -> String {
     for member in members {
         text += &format!(
             "\n[[peer]]\naddress = \"{}\"\ngroup = {}\n",
-            address(member),
+            member.address(),
             Value::from(name)
         );
         text.extend(
@@ -191,6 +188,9 @@ fn policies(draft: &Draft, neighbors: &[Neighbor]) -> String {
     let mut text = String::new();
     for name in BTreeSet::from_iter(names.filter_map(Value::as_str)) {
         text += &format!("\n[policy.{}]\n", key(name));
+        for (number, gap) in (1..).zip(&draft.gaps[name]) {
+            text += &format!("not_imported_{number} = {}\n", Value::from(gap.to_string()));
+        }
         let mut terms = &draft.policies[name][..];
         if let [others @ .., last] = terms
             && let Some(action) = last.action

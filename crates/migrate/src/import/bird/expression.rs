@@ -28,13 +28,42 @@ pub(super) struct Scope<'a> {
 
 /// Cuts at each `sign` that is outside all brackets.
 pub(super) fn cut<'a>(tokens: Tokens<'a>, sign: &str) -> Vec<Tokens<'a>> {
+    cut_at_any(tokens, &[sign])
+}
+
+fn cut_at_any<'a>(tokens: Tokens<'a>, signs: &[&str]) -> Vec<Tokens<'a>> {
     let mut depth = 0_isize;
     let parts = tokens.split(|it| {
-        let is_any = |signs: [&str; 4]| isize::from(signs.iter().any(|sign| it.is(sign)));
-        depth += is_any(["(", "[", "{", "[="]) - is_any([")", "]", "}", "=]"]);
-        depth == 0 && it.is(sign)
+        let is_any = |signs: &[&str]| signs.iter().any(|sign| it.is(sign));
+        depth += isize::from(is_any(&["(", "[", "{", "[="]))
+            - isize::from(is_any(&[")", "]", "}", "=]"]));
+        depth == 0 && is_any(signs)
     });
     parts.collect()
+}
+
+/// To BIRD a missing MED equals no number, and is less than all.
+pub(super) fn has_med() -> Condition {
+    Condition::list("attribute", [4])
+}
+
+/// BIRD's NET_IP4 or NET_IP6. A single prefix equals or covers no route of another type.
+fn net_ip(is_ipv4: bool) -> Condition {
+    let name = if is_ipv4 { "ipv4" } else { "ipv6" };
+    Condition::list("family", [name.to_owned(), format!("{name}-labelled")])
+}
+
+/// The routes inside a single prefix, up to that length.
+fn within(prefix: &str, longest: impl Fn(&IpNet) -> u8) -> Option<Condition> {
+    let prefix = prefix.parse().ok()?;
+    let entry = prefix_entry(prefix, 0, longest(&prefix));
+    Some(net_ip(prefix.addr().is_ipv4()).and(Condition::list("prefix", entry)))
+}
+
+/// How often `body` may assign to a name.
+fn assignments(body: Tokens, name: &str) -> usize {
+    let is_it = |pair: &Tokens| pair[0].is(name) && pair[1].is("=");
+    body.windows(2).filter(is_it).count()
 }
 
 /// What is inside, if all of `tokens` is in one pair of these brackets.
@@ -84,16 +113,18 @@ impl<'a> Scope<'a> {
     }
 
     /// Makes a constant of each variable that `body` sets once, to a constant, and under no condition.
-    pub(super) fn entering(mut self, body: Tokens<'a>) -> Scope<'a> {
+    pub(super) fn entering(mut self, body: Tokens<'a>, parameters: &[&'a str]) -> Scope<'a> {
+        self.variables.extend(parameters);
+        for name in self.variables.iter().filter(|it| assignments(body, it) > 0) {
+            self.constants.remove(name);
+        }
         for statement in statements(body) {
             let Some((name, value)) = self.assignment(statement.head) else {
                 continue;
             };
             self.variables.insert(name);
-            let times = body
-                .windows(2)
-                .filter(|it| it[0].is(name) && it[1].is("="))
-                .count();
+            self.constants.remove(name);
+            let is_set_once = assignments(body, name) == 1 && !parameters.contains(&name);
             let is_literal = |value: &Tokens| {
                 value
                     .first()
@@ -101,7 +132,7 @@ impl<'a> Scope<'a> {
             };
             if let Some(value) = value
                 .map(|it| self.value(it))
-                .filter(|it| times == 1 && is_literal(it))
+                .filter(|it| is_set_once && is_literal(it))
             {
                 self.constants.insert(name, value);
             }
@@ -123,27 +154,41 @@ impl<'a> Scope<'a> {
         // So it cannot call itself.
         scope.functions.remove(name.text);
         scope.depth += 1;
-        let parameters = function.parameters.split(|it| it.is(";") || it.is(","));
-        for (parameter, argument) in parameters.zip(cut(inside(rest, "(", ")")?, ",")) {
-            scope
-                .constants
-                .extend(parameter.last().map(|it| (it.text, self.value(argument))));
+        let declarations = function.parameters.split(|it| it.is(";") || it.is(","));
+        let parameters = Vec::from_iter(declarations.filter_map(|it| Some(it.last()?.text)));
+        for (parameter, argument) in parameters.iter().zip(cut(inside(rest, "(", ")")?, ",")) {
+            // The names in an argument are looked up inside the function, where its own would hide them.
+            let is_hidden = |it: &Token| {
+                parameters.contains(&it.text)
+                    || it.text.starts_with(char::is_alphabetic)
+                        && assignments(function.body, it.text) > 0
+            };
+            let argument = self.value(argument);
+            match argument.iter().any(is_hidden) {
+                true => scope.constants.remove(parameter),
+                false => scope.constants.insert(parameter, argument),
+            };
         }
-        (scope.depth < DEEPEST).then(|| (function.body, scope.entering(function.body)))
+        (scope.depth < DEEPEST).then(|| (function.body, scope.entering(function.body, &parameters)))
     }
 
     pub(super) fn condition(&self, tokens: Tokens<'a>, draft: &mut Draft) -> Option<Condition> {
-        for (sign, is_any) in [("||", true), ("&&", false)] {
-            let parts = cut(tokens, sign);
-            if parts.len() > 1 {
-                let each = parts.into_iter().map(|it| self.condition(it, draft));
-                let each = each.collect::<Option<Vec<_>>>()?;
-                return Some(if is_any {
-                    Condition::any(each)
+        // `&&` and `||` have one rank, and are read from the left.
+        if let [first, others @ ..] = &cut_at_any(tokens, &["&&", "||"])[..]
+            && !others.is_empty()
+        {
+            let (mut whole, mut at) = (self.condition(first, draft)?, first.len());
+            for part in others {
+                let both = [whole, self.condition(part, draft)?];
+                whole = if tokens[at].is("&&") {
+                    Condition::all(both)
                 } else {
-                    Condition::all(each)
-                });
+                    Condition::any(both)
+                };
+                at += 1 + part.len();
+                (whole.depth() <= DEEPEST).then_some(())?;
             }
+            return Some(whole);
         }
         for sign in ["~", "!~", "=", "!=", "<", "<=", ">", ">="] {
             if let [left, right] = cut(tokens, sign)[..] {
@@ -219,7 +264,8 @@ impl<'a> Scope<'a> {
             ">=" => (number, u32::MAX),
             _ => (number, number),
         };
-        Some(Condition::between(key, low, high))
+        let needs_med = key == "med" && low == 0 && !sign.starts_with('<');
+        Some(Condition::between(key, low, high).and(Condition::all(needs_med.then(has_med))))
     }
 
     fn equality(&self, name: &str, value: &str) -> Option<Condition> {
@@ -227,10 +273,10 @@ impl<'a> Scope<'a> {
         Some(match (name, value) {
             ("source", "RTS_BGP") => Condition::ALWAYS,
             ("source", _) if value.starts_with("RTS_") => Condition::NEVER,
-            ("net.type", "NET_IP4") => Condition::list("family", ["ipv4"]),
-            ("net.type", "NET_IP6") => Condition::list("family", ["ipv6"]),
+            ("net.type", "NET_IP4") => net_ip(true),
+            ("net.type", "NET_IP6") => net_ip(false),
             ("net.type", "NET_VPN4") => Condition::list("family", ["vpnv4"]),
-            ("net", _) => Condition::list("prefix", [value.parse::<IpNet>().ok()?.to_string()]),
+            ("net", _) => within(value, IpNet::prefix_len)?,
             ("from", _) if is_address => Condition::list("peer", [value]),
             ("bgp_next_hop", _) if is_address => Condition::list("next_hop", [value]),
             ("bgp_path.first", _) => Condition::list("first_as", [value.parse::<u32>().ok()?]),
@@ -266,12 +312,7 @@ impl<'a> Scope<'a> {
             return Some(Condition::key("as_path", self.path_mask(mask)?));
         }
         let Some(items) = self.items(right) else {
-            let prefix = self
-                .word(right)?
-                .parse::<IpNet>()
-                .ok()
-                .filter(|_| name == "net")?;
-            return Some(Condition::list("prefix", prefix_entry(prefix, 0, u8::MAX)));
+            return within(self.word(right)?, IpNet::max_prefix_len).filter(|_| name == "net");
         };
         let ranges = |key| {
             Some(Condition::list(
@@ -365,11 +406,15 @@ impl<'a> Scope<'a> {
     }
 
     fn path_mask(&self, mask: Tokens<'a>) -> Option<String> {
+        // An AS_SET is one item, which each of its members matches.
         let piece = |token: &'a Token<'a>| match token.text {
-            "*" => Some("(_.*)?".to_owned()),
-            "?" => Some("(_[0-9]+)".to_owned()),
+            "*" => Some("((^| )[^ ]+)*".to_owned()),
+            "?" => Some("((^| )[^ ]+)".to_owned()),
             "+" => Some("+".to_owned()),
-            _ => Some(format!("(_{})", self.number(std::slice::from_ref(token))?)),
+            _ => {
+                let asn = self.number(std::slice::from_ref(token))?;
+                Some(format!("((^| )({asn}|[^ ]*[{{,]{asn}[,}}][^ ]*))"))
+            }
         };
         Some(format!(
             "^{}$",

@@ -3,7 +3,7 @@
 //! Each statement becomes a term, under the conditions of all the `if`s around it. That is exact
 //! unless a term changes what the condition of a later one of the same `if` looks at.
 
-use super::expression::{Scope, Tokens, cut, inside};
+use super::expression::{Scope, Tokens, cut, has_med, inside};
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
 use crate::import::policy::{Action, Term, pruned};
@@ -11,7 +11,7 @@ use crate::import::tokens::{DEEPEST, enclosed, text};
 
 pub(super) fn terms<'a>(body: Tokens<'a>, scope: &Scope<'a>, draft: &mut Draft) -> Vec<Term> {
     let mut terms = Filter {
-        scope: &scope.clone().entering(body),
+        scope: &scope.clone().entering(body, &[]),
         draft,
         depth: 0,
     }
@@ -28,7 +28,7 @@ struct Filter<'f, 'a> {
 
 impl<'a> Filter<'_, 'a> {
     fn note(&mut self, tokens: Tokens, reason: &str) {
-        (self.draft).note(
+        (self.draft).note_gap(
             tokens.first().map_or(0, |it| it.line),
             &text(tokens),
             reason,
@@ -144,7 +144,10 @@ impl<'a> Filter<'_, 'a> {
         if action.is_none() && self.edit(tokens, &mut term).is_none() {
             self.note(tokens, NO_CHANGE);
         }
-        vec![term]
+        // Arithmetic on a missing MED is an error, at which BIRD rejects the route.
+        let is_arithmetic = term.edits.get("med").is_some_and(toml::Value::is_str);
+        let error = is_arithmetic.then(|| Term::new(has_med().negated(), Some(Action::Reject)));
+        error.into_iter().chain([term]).collect()
     }
 
     fn edit(&self, tokens: Tokens<'a>, term: &mut Term) -> Option<()> {

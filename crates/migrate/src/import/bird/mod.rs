@@ -10,7 +10,7 @@ use bgp::Family;
 use super::condition::Condition;
 use super::draft::{
     COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS,
-    ORIGINATES, OWN_BFD, UNKNOWN, range,
+    ORIGINATES, OWN_BFD, SOFT_LIMIT, UNKNOWN, range,
 };
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
@@ -46,8 +46,6 @@ const NEEDLESS: [&str; 21] = [
     "authentication md5",
 ];
 
-const SOFT_LIMIT: &str = "a limit of Stratus's ends the session, so this one is left out";
-
 #[derive(Default)]
 struct Reader<'a> {
     scope: Scope<'a>,
@@ -65,6 +63,7 @@ struct Session<'a> {
     local_asn: Option<u32>,
     is_external: bool,
     is_client: bool,
+    has_cluster_id: bool,
     channels: BTreeMap<Family, Vec<Statement<'a>>>,
 }
 
@@ -115,6 +114,10 @@ impl<'a> Reader<'a> {
     fn note(&mut self, statement: &Statement, reason: &str) {
         self.draft
             .note(statement.line(), &text(statement.head), reason);
+    }
+
+    fn note_gap(&mut self, statement: &Statement, reason: &str) {
+        (self.draft).note_gap(statement.line(), &text(statement.head), reason);
     }
 
     fn top(&mut self, statement: Statement<'a>) -> Option<Session<'a>> {
@@ -202,6 +205,7 @@ impl<'a> Reader<'a> {
             local_asn: None,
             is_external: false,
             is_client: false,
+            has_cluster_id: false,
             channels: BTreeMap::new(),
         };
         for option in options {
@@ -244,11 +248,17 @@ impl<'a> Reader<'a> {
                 session.is_external |= words.contains(&"external");
             }
             ["rr", "client", ..] => session.is_client = on,
-            ["rr", "cluster", "id", id] => self.draft.set_cluster_id(neighbor, id)?,
+            ["rr", "cluster", "id", id] => {
+ self.draft.set_cluster_id(neighbor, id)?;
+ session.has_cluster_id = true;
+}
             ["description", text] => neighbor.description = Some(text.to_owned()),
             ["disabled", ..] => neighbor.is_disabled = on,
             ["hold", "time", seconds] => neighbor.set("hold_time", number(seconds)?),
-            ["password", password] => neighbor.set("password", password),
+            ["password", password] if matches!(self.scope.value(&option.head[1..]), [it] if it.is_quoted) => {
+                neighbor.set("password", password)
+            }
+            ["password", ..] => self.note(option, "its value is not in this file; put it in the peer's or the group's `password_file`"),
             ["bfd", ..] => {
                 neighbor.set("bfd.enabled", on);
                 neighbor.set("bfd.graceful", words.contains(&"graceful"));
@@ -300,6 +310,13 @@ impl<'a> Reader<'a> {
         }
         let is_external =
             session.is_external || neighbor.asn.is_some_and(|it| Some(it) != session.local_asn);
+        if let Some(id) = self
+            .draft
+            .router_id
+            .filter(|_| session.is_client && !session.has_cluster_id)
+        {
+            self.draft.set_cluster_id(neighbor, &id.to_string());
+        }
         neighbor.set_role(is_external, session.is_client);
         if session
             .local_asn
@@ -346,7 +363,7 @@ impl<'a> Reader<'a> {
                 ));
             }
         }
-        neighbor.set_families(&limits);
+        self.draft.set_families(neighbor, &limits);
         for (key, each) in ["import", "export"].into_iter().zip(chains) {
             self.draft.set_chain(neighbor, key, each);
         }
@@ -357,11 +374,15 @@ impl<'a> Reader<'a> {
         let words = option.words();
         match words[..] {
             ["add", "paths", ref mode @ ..] => {
-                neighbor.set("add_path.receive", is_on(mode) && mode != ["tx"]);
-                if is_on(mode) && mode != ["rx"] {
-                    neighbor.send_paths(family, "all");
-                }
+                neighbor.received_paths.remove(&family);
+                neighbor.sent_paths.remove(&family);
+                let has = |other_way| is_on(mode) && mode != [other_way];
+                neighbor.received_paths.extend(has("tx").then_some(family));
+                neighbor
+                    .sent_paths
+                    .extend(has("rx").then(|| (family, "all".into())));
             }
+            ["validate", ..] => neighbor.validates_flowspec |= is_on(&words),
             ["next", "hop", "keep"] | ["next", "hop", "keep", "on" | "yes"] => {}
             ["next", "hop", "self" | "address", ..] if is_on(&words) => {
                 self.note(option, FORWARDS_NOTHING)
@@ -384,7 +405,7 @@ impl<'a> Reader<'a> {
             ["where", ..] => {
                 let condition = self.scope.condition(&option.head[2..], &mut self.draft);
                 let condition = condition.unwrap_or_else(|| {
-                    self.note(option, NO_CONDITION);
+                    self.note_gap(option, NO_CONDITION);
                     Condition::NEVER
                 });
                 let terms = vec![
@@ -400,7 +421,7 @@ impl<'a> Reader<'a> {
             _ => (name, option.block),
         };
         if body.is_none() {
-            self.note(
+            self.note_gap(
                 option,
                 "this filter could not be read, so it rejects every route",
             );

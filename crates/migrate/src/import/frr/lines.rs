@@ -27,6 +27,10 @@ impl Line<'_> {
     pub(super) fn note(&self, draft: &mut Draft, reason: &str) {
         draft.note(self.number, self.text, reason);
     }
+
+    pub(super) fn note_gap(&self, draft: &mut Draft, reason: &str) {
+        draft.note_gap(self.number, self.text, reason);
+    }
 }
 
 /// One entry of a prefix list, a community list or an AS-path list.

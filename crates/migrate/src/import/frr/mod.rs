@@ -1,5 +1,6 @@
 //! FRR's `router bgp`.
 
+mod implicit;
 mod lines;
 mod route_map;
 
@@ -208,7 +209,7 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
 impl<'a> Session<'a> {
     fn new(mut neighbor: Neighbor, global: &Global) -> Session<'a> {
         neighbor.set("hold_time", u32::from(global.hold_time));
-        neighbor.set("add_path.receive", true);
+        neighbor.received_paths = Family::ALL.into();
         neighbor.set("graceful_restart", global.helps_restarts);
         (neighbor.restarts, neighbor.restart_time) = (global.restarts, global.restart_time);
         neighbor.set("enforce_first_as", global.enforces_first_as);
@@ -249,7 +250,10 @@ impl<'a> Session<'a> {
                     line.note(draft, COUNTS_REJECTED);
                 }
             }
-            ["addpath-tx-all-paths"] => self.neighbor.send_paths(line.family, "all"),
+            ["addpath-tx-all-paths"] => {
+                _ = self.neighbor.sent_paths.insert(line.family, "all".into())
+            }
+            ["disable-addpath-rx"] => _ = self.neighbor.received_paths.remove(&line.family),
             ["bfd", ref options @ ..] => {
                 self.neighbor.set("bfd.enabled", true);
                 if !options.is_empty() {
@@ -286,7 +290,8 @@ impl<'a> Session<'a> {
             draft.note(neighbor.line, &neighbor.range.addr().to_string(), reason);
         }
         neighbor.set_role(self.is_external, is_client);
-        neighbor.set_families(
+        draft.set_families(
+            neighbor,
             &self
                 .channels
                 .iter()
@@ -312,6 +317,11 @@ impl<'a> Session<'a> {
                 } else {
                     Action::Accept
                 }));
+                match (self.is_external, direction) {
+                    (true, "in") => implicit::heed_well_known(neighbor, &mut chain, draft),
+                    (true, _) => implicit::note_removals(neighbor, &chain, draft),
+                    (false, _) => {}
+                }
                 each.push((family, chain));
             }
             draft.set_chain(neighbor, key, each);
@@ -358,22 +368,9 @@ impl Channel<'_> {
             chain.push(draft.policy(&format!("only-{name}"), vec![term]));
         }
         if let Some(name) = named("route-map") {
-            let split = |term: Term| match term.edits.is_empty() {
-                true => vec![term],
-                false => {
-                    let edits = Default::default();
-                    let plain = Term {
-                        edits,
-                        ..term.clone()
-                    };
-                    vec![term.only_if(editable.clone()), plain]
-                }
-            };
-            let terms = route_map::terms(name, sorted, draft).into_iter();
-            chain.push(match *editable == Condition::ALWAYS {
-                true => draft.policy(name, terms.collect()),
-                false => draft.policy(name, terms.flat_map(split).collect()),
-            });
+            let terms = route_map::terms(name, direction, sorted, draft);
+            let terms = implicit::sparing(terms, editable, (name, line), draft);
+            chain.push(draft.policy(name, terms));
         }
         chain
     }
@@ -395,7 +392,6 @@ fn setting(words: &[&str], neighbor: &mut Neighbor) -> Option<()> {
         ["tcp-mss", bytes] => neighbor.set("tcp_mss", number(bytes)?),
         ["allowas-in"] => neighbor.set("allowas_in", 3),
         ["allowas-in", times] => neighbor.set("allowas_in", number(times)?),
-        ["disable-addpath-rx"] => neighbor.set("add_path.receive", false),
         [mode @ ("graceful-restart" | "graceful-restart-helper")] => {
             neighbor.set("graceful_restart", true);
             neighbor.restarts = mode == "graceful-restart";

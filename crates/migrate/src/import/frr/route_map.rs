@@ -1,5 +1,7 @@
 //! FRR's route maps, and the lists that they name.
 
+use std::collections::BTreeMap;
+
 use ipnet::IpNet;
 
 use super::lines::{Entry, Line, Sorted};
@@ -8,7 +10,7 @@ use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
 use crate::import::policy::{Action, Term, prepends};
 
 /// A route map that is not defined denies every route, and so does the end of one.
-pub(super) fn terms(name: &str, sorted: &Sorted, draft: &mut Draft) -> Vec<Term> {
+pub(super) fn terms(name: &str, direction: &str, sorted: &Sorted, draft: &mut Draft) -> Vec<Term> {
     draft.mark_used("route-map", name);
     let entries = Vec::from_iter(sorted.route_maps.get(name).into_iter().flatten());
     let mut terms = Vec::new();
@@ -21,13 +23,30 @@ pub(super) fn terms(name: &str, sorted: &Sorted, draft: &mut Draft) -> Vec<Term>
         let mut term = Term::new(Condition::ALWAYS, Some(action));
         term.name = Some(format!("seq-{sequence}"));
         let next = entries.get(at + 1).map(|(sequence, _)| **sequence);
-        for line in lines {
+        for line in in_force(lines) {
+            // On the way out, FRR does not hold this against the route's sender.
+            if direction == "out" && line.words.starts_with(&["match", "peer"]) {
+                line.note_gap(draft, NO_CONDITION);
+                term.condition = Condition::NEVER;
+            }
             statement(line, &mut term, next, sorted, draft);
         }
         terms.push(term);
     }
     terms.push(Term::always(Action::Reject));
     terms
+}
+
+/// A statement replaces any earlier one of its kind in the entry.
+fn in_force<'a>(lines: &'a [Line<'a>]) -> impl Iterator<Item = &'a Line<'a>> {
+    let kind = |line: &'a Line| match line.words[..] {
+        [_, "ip" | "ipv6", _, _, ..] => &line.words[..line.words.len() - 1],
+        ["set", "as-path" | "extcommunity", _, ..] => &line.words[..3],
+        ["match" | "set", _, ..] => &line.words[..2],
+        _ => &line.words[..],
+    };
+    let last = BTreeMap::from_iter(lines.iter().map(|it| (kind(it), it.number)));
+    lines.iter().filter(move |it| last[kind(it)] == it.number)
 }
 
 fn statement(line: &Line, term: &mut Term, next: Option<u32>, sorted: &Sorted, draft: &mut Draft) {
@@ -41,19 +60,19 @@ fn statement(line: &Line, term: &mut Term, next: Option<u32>, sorted: &Sorted, d
         ["description", ..] => {}
         ["match", ref words @ ..] => {
             let condition = condition(words, sorted, draft).unwrap_or_else(|| {
-                line.note(draft, NO_CONDITION);
+                line.note_gap(draft, NO_CONDITION);
                 Condition::NEVER
             });
             term.condition = term.condition.clone().and(condition);
         }
         ["set", ref words @ ..] => {
             if edit(words, term, sorted, draft.asn).is_none() {
-                line.note(draft, NO_CHANGE);
+                line.note_gap(draft, NO_CHANGE);
             }
         }
         ["on-match", "next"] | ["continue"] => go_on(term, next),
         ["on-match", "goto", target] | ["continue", target] if is_next(target) => go_on(term, next),
-        _ => line.note(
+        _ => line.note_gap(
             draft,
             "Stratus's terms neither call nor skip others, and the term is imported without this",
         ),
@@ -130,12 +149,15 @@ fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Opti
             "as-path" => {
                 // One expression is one table, however many alternatives it has.
                 let alternatives = Vec::from_iter(each.map(|it| it.line.words.join(" ")));
+                (!alternatives.iter().any(|it| has_interval(it))).then_some(())?;
                 Condition::key("as_path", alternatives.join("|"))
             }
             _ => {
                 let all = |it| {
                     Some(Condition::all(
-                        communities(it)?.iter().map(|it| Condition::community(it)),
+                        communities(kind, it)?
+                            .iter()
+                            .map(|it| Condition::community(it)),
                     ))
                 };
                 Condition::any(each.map(all).collect::<Option<Vec<_>>>()?)
@@ -144,6 +166,16 @@ fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Opti
         runs.push((run[0].permits, condition));
     }
     Some(Condition::first_match(runs))
+}
+
+/// What Stratus reads as an interval is plain text to FRR.
+fn has_interval(expression: &str) -> bool {
+    let mut pieces = expression.split(']');
+    pieces.any(|it| {
+        it.split('[')
+            .next()
+            .is_some_and(|outside| outside.contains('-'))
+    })
 }
 
 fn prefix(kind: &str, words: &[&str]) -> Option<String> {
@@ -174,18 +206,43 @@ fn prefix(kind: &str, words: &[&str]) -> Option<String> {
 }
 
 /// Those of one entry, all of which a route must have.
-fn communities(entry: &Entry) -> Option<Vec<String>> {
+fn communities(kind: &str, entry: &Entry) -> Option<Vec<String>> {
     match entry.line.words[..] {
         [expression] if entry.is_expression => {
             // FRR matches the whole list as one text, so its ends are not those of a community.
             let is_anchored = expression.contains(['^', '$']);
+            // And a wildcard in the middle can reach from one community into another.
+            let spans = |it: &String| it.contains(":*:") && !it.ends_with('*');
             Some(vec![
-                condition::community_pattern(expression).filter(|_| !is_anchored)?,
+                pattern(kind, expression).filter(|it| !is_anchored && !spans(it))?,
             ])
         }
         _ if entry.is_expression => None,
         ["rt" | "soo", ..] => extended(&entry.line.words),
         ref words => words.iter().map(|it| condition::community(it)).collect(),
+    }
+}
+
+/// Our pattern for an expression in a list of this kind, if that matches the same single communities.
+fn pattern(kind: &str, expression: &str) -> Option<String> {
+    // Alone, a star repeats the colon before it.
+    expression
+        .split(':')
+        .all(|it| it.trim_matches(['^', '_', '$']) != "*")
+        .then_some(())?;
+    let pattern = condition::community_pattern(expression)?;
+    let takes_the_rest = expression.trim_end_matches(['_', '$']).ends_with(":.*");
+    // FRR spells well-known communities as words, which no expression of numbers matches.
+    let is_named = |high: &str, low: &str| {
+        let has = |part: &str, number: u32| part == "*" || part.parse() == Ok(number);
+        let mut well_known = (0..=8).chain([666]).chain(0xff01..=0xff04);
+        has(high, 0) && has(low, 0) || has(high, 0xffff) && well_known.any(|it| has(low, it))
+    };
+    match (kind, &Vec::from_iter(pattern.split(':'))[..]) {
+        ("community-list", [high, low]) if !is_named(high, low) => Some(pattern),
+        ("community-list", [_]) | ("large-community-list", [_, _, _]) => Some(pattern),
+        ("large-community-list", [_, _]) if takes_the_rest => Some(pattern + ":*"),
+        _ => None,
     }
 }
 
@@ -239,12 +296,10 @@ fn edit(words: &[&str], term: &mut Term, sorted: &Sorted, asn: Option<u32>) -> O
                 .lists
                 .iter()
                 .find(|(key, _)| **key == (&kind, name))?;
-            let each = entries.values().map(|it| {
-                let one = condition::community_pattern(it.line.words.first()?)
-                    .filter(|_| it.is_expression);
-                one.map(|it| vec![it])
-                    .or_else(|| communities(it))
-                    .filter(|_| it.permits)
+            let each = entries.values().map(|it| match it.line.words[..] {
+                _ if !it.permits => None,
+                [expression] if it.is_expression => Some(vec![pattern(&kind, expression)?]),
+                _ => communities(&kind, it),
             });
             term.edit_communities(
                 "remove_community",

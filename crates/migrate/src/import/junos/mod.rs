@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use bgp::Family;
 
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, UNKNOWN, as_number,
-    range,
+    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, SOFT_LIMIT, UNKNOWN,
+    as_number, range,
 };
-use super::policy::Action;
+use super::policy::{Action, Term};
 use lines::Line;
 use policy::Options;
 
@@ -171,6 +171,7 @@ impl<'a> Session<'a> {
         neighbor.set("hold_time", 90);
         neighbor.set("graceful_restart", true);
         neighbor.set("enforce_first_as", false);
+        neighbor.validates_flowspec = true;
         let own = Family::of(neighbor.range.addr());
         Session {
             neighbor,
@@ -189,7 +190,12 @@ impl<'a> Session<'a> {
                 .any(|(_, words)| words.first() == Some(&key))
         };
         self.chains.retain(|key, _| !has(key));
-        self.families.retain(|_, _| !has("family"));
+        if has("family") {
+            self.families.clear();
+            self.neighbor.sent_paths.clear();
+            self.neighbor.received_paths.clear();
+            self.neighbor.settings.remove("allowas_in");
+        }
         for &(line, words) in settings {
             let reason = match *words {
                 [key @ ("import" | "export"), _, ..] => {
@@ -202,7 +208,10 @@ impl<'a> Session<'a> {
                 ["authentication-key", key] if key.starts_with("$9$") || key.starts_with("$8$") => {
                     "the key is encrypted; put it in the peer's or the group's `password_file`"
                 }
-                ["family", ref words @ ..] => match self.family(words) {
+                ["authentication-key", key] if key.contains('\\') => {
+                    "the key has an escaped character; put it in the peer's or the group's `password_file`"
+                }
+                ["family", ..] => match self.family(words, settings) {
                     Ok(()) => continue,
                     Err(reason) => reason,
                 },
@@ -219,21 +228,33 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn family(&mut self, words: &[&str]) -> Result<(), &'static str> {
-        let (family, options) = family(words).ok_or(NO_FAMILY)?;
+    /// Reads one of the `settings` of a level.
+    fn family(&mut self, words: &[&str], settings: &[Setting]) -> Result<(), &'static str> {
+        let is_teardown = |(_, other): &Setting| {
+            let limit = &words[..words.len() - 2];
+            other.starts_with(limit) && other.get(limit.len()) == Some(&"teardown")
+        };
+        let (family, options) = family(&words[1..]).ok_or(NO_FAMILY)?;
         let limit = self.families.entry(family).or_default();
         let number = |text: &str| text.parse::<u32>().map_err(|_| UNKNOWN);
         match *options {
             [] | ["no-install"] | ["nexthop-resolution", ..] => {}
+            ["prefix-limit" | "accepted-prefix-limit", "maximum", _]
+                if !settings.iter().any(is_teardown) =>
+            {
+                return Err(SOFT_LIMIT);
+            }
             ["prefix-limit", "maximum", most] => *limit = Some(number(most)?),
             ["accepted-prefix-limit", "maximum", most] => {
                 *limit = Some(number(most)?);
                 return Err(COUNTS_REJECTED);
             }
             ["prefix-limit" | "accepted-prefix-limit", "teardown", ..] => {}
-            ["add-path", "receive"] => self.neighbor.set("add_path.receive", true),
+            ["add-path", "receive"] => _ = self.neighbor.received_paths.insert(family),
             ["add-path", "send", "path-count", count] => {
-                self.neighbor.send_paths(family, number(count)?)
+                self.neighbor
+                    .sent_paths
+                    .insert(family, number(count)?.into());
             }
             // Junos refuses a path that has our AS so often.
             ["loops", times] => self
@@ -286,7 +307,7 @@ impl<'a> Session<'a> {
         let is_external =
             (self.is_external).unwrap_or(neighbor.asn.is_some_and(|it| Some(it) != draft.asn));
         neighbor.set_role(is_external, self.is_client);
-        neighbor.set_families(&self.families);
+        draft.set_families(neighbor, &self.families);
         for key in ["import", "export"] {
             let mut chain = Vec::new();
             for (line, words) in self.chains.remove(key).unwrap_or_default() {
@@ -294,14 +315,15 @@ impl<'a> Session<'a> {
                     Some(terms) => chain.push(draft.policy(words[0], terms)),
                     None => {
                         let reason = "this is not the name of a policy-statement, so every route that comes to it is rejected";
-                        draft.note(line.number, &line.words[2..].join(" "), reason);
-                        chain.push(draft.constant(Action::Reject));
+                        draft.note_gap(line.number, &line.words[2..].join(" "), reason);
+                        chain.push(draft.policy(words[0], vec![Term::always(Action::Reject)]));
                     }
                 }
             }
             // Junos's default policy for BGP.
             chain.push(draft.constant(Action::Accept));
-            draft.set_chain(neighbor, key, vec![(Family::Ipv4, chain)]);
+            let each = self.families.keys().map(|&family| (family, chain.clone()));
+            draft.set_chain(neighbor, key, each.collect());
         }
         draft.add(self.neighbor);
     }

@@ -65,7 +65,7 @@ impl<'a> Options<'a> {
                     lines[0].0,
                     "an earlier `next policy` becomes a condition of this term, and tests what a term changes; check it",
                 );
-                draft.note(line.number, &line.words.join(" "), reason);
+                draft.note_gap(line.number, &line.words.join(" "), reason);
             }
             let (leaves_policy, own) = (reading.leaves_policy, reading.finish());
             let left = own
@@ -124,8 +124,11 @@ impl<'a> Options<'a> {
                 Some(NO_CONDITION)
             }
         };
-        if let Some(reason) = reason {
-            draft.note(line.number, &line.words[1..].join(" "), reason);
+        match reason {
+            // Such a term matches no route from BGP, so the filter lacks nothing.
+            Some(ORIGINATES) => draft.note(line.number, &line.words[1..].join(" "), ORIGINATES),
+            Some(reason) => draft.note_gap(line.number, &line.words[1..].join(" "), reason),
+            None => {}
         }
     }
 
@@ -329,22 +332,25 @@ impl Reading {
     }
 
     /// What the route filters with this action match. Junos asks only those with the longest prefix
-    /// that covers a route, so each leaves out what lies under a longer one.
+    /// that covers a route, and those in their order. So each leaves out what lies under a longer one,
+    /// and what an earlier one has decided otherwise.
     fn filtered(&self, action: Option<Action>) -> Condition {
         let mut prefixes = Vec::from_iter(self.route_filters.iter().map(|it| it.0));
         prefixes.sort_unstable();
-        let each =
-            self.route_filters
-                .iter()
-                .filter(|it| it.2 == action)
-                .map(|(prefix, entry, _)| {
-                    let later = prefixes[prefixes.partition_point(|it| it <= prefix)..].iter();
-                    let longer = later
-                        .take_while(|it| prefix.contains(*it))
-                        .filter_map(|it| prefix_entry(*it, 0, u8::MAX));
-                    Condition::list("prefix", entry.clone())
-                        .and(Condition::list("prefix", longer).negated())
-                });
+        let (mut each, mut decided) = (Vec::new(), BTreeMap::<_, Vec<String>>::new());
+        for (prefix, entry, own_action) in &self.route_filters {
+            let decided = decided.entry(prefix).or_default();
+            if *own_action != action {
+                decided.extend(entry.clone());
+                continue;
+            }
+            let later = prefixes[prefixes.partition_point(|it| it <= prefix)..].iter();
+            let longer = later
+                .take_while(|it| prefix.contains(*it))
+                .filter_map(|it| prefix_entry(*it, 0, u8::MAX));
+            let others = Condition::list("prefix", longer.chain(decided.iter().cloned()));
+            each.push(Condition::list("prefix", entry.clone()).and(others.negated()));
+        }
         Condition::any(each)
     }
 
