@@ -12,3 +12,11 @@
 | Rollbacks and `peer disable` | | Never refused. They are what an operator does in an emergency. A preview takes seconds, so it gives up its turn among changes meanwhile, if the node has room for two configurations. The log still refuses a change whose base version has gone. |
 
 The audit and the cases strike while a change is under way, some of them without `--force`. They set `STRATUS_ALLOW_LOSS=100`, so their timing is what it was.
+
+## Two answers that were reversed
+
+`--force` no longer overrides the guard ([bug 1020](bugs/bug-1020-force-for-a-fresh-file-skips-the-loss-guard.md)), and the loss of all routes is large however few they are ([bug 1019](bugs/bug-1019-default-only-client-passes-the-loss-guard.md)). Each had let one typo take all of a client's routes.
+
+Seven other bugs had one of two causes. The preview had its own short list of what a change does to a session, or it ran without an input that the new configuration needs.
+One function now gives each session's fate: it stays, returns with a dialect that is negotiated anew, or leaves. And a missing input makes the effect unknown, which is refused.
+To fetch ROAs or compute costs for a file that may never come into force would be more exact, but would be a second copy of both connectors.

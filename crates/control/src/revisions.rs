@@ -51,7 +51,7 @@ pub struct Proposal {
     /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_time_s: Option<u64>,
-    /// Overwrite whatever has changed since, and unless `allow_loss_percent` is given, whatever routes that loses.
+    /// Overwrite whatever has changed since.
     #[serde(default)]
     pub force: bool,
     /// Roll the change back unless it is confirmed within so many seconds.

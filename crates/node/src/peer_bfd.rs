@@ -19,6 +19,8 @@ pub const BFD_PACKETS_PER_TURN: usize = 1024;
 pub(crate) struct BfdPacket {
     pub(crate) peer: IpAddr,
     pub(crate) is_multihop: bool,
+    /// That with which it has arrived, or 255.
+    pub(crate) ttl: u8,
     pub(crate) bytes: [u8; bfd::PACKET_BYTES],
 }
 

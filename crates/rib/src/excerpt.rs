@@ -4,7 +4,7 @@
 //! thousand routes can share one long attribute set, so each set is copied once, and an excerpt is
 //! bounded both in routes and in bytes.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bgp::{Format, Key, Payload, Reader, with_format};
 use bytes::Bytes;
@@ -104,6 +104,8 @@ pub struct Row {
     pub nlri: Nlri,
     /// The number of its attribute set or decision, below [`Excerpt::set_count`]. A set has one source.
     pub set: u32,
+    /// It is long-lived stale (RFC 9494), which its attributes as received do not show.
+    lacks_stale_mark: bool,
 }
 
 /// Routes in no order, and the attribute sets or decisions that they share.
@@ -150,6 +152,32 @@ impl Excerpt {
 
     pub(super) fn sources(&self) -> &[Source] {
         &self.sources
+    }
+
+    /// The routes of Adj-RIBs-In as the shards are fed them: those that are long-lived stale have
+    /// LLGR_STALE, or are left out for their NO_LLGR.
+    pub fn with_stale_marks(mut self) -> Excerpt {
+        if !self.rows.iter().any(|it| it.lacks_stale_mark) {
+            return self;
+        }
+        let (mut rows, mut bytes) = (std::mem::take(&mut self.rows), self.bytes.to_vec());
+        let mut marked_sets = BTreeMap::new();
+        rows.retain_mut(|row| {
+            if !std::mem::take(&mut row.lacks_stale_mark) {
+                return true;
+            }
+            let marked = *marked_sets.entry(row.set).or_insert_with(|| {
+                bytes.extend(crate::stale_mark::marked(self.bytes(row))?);
+                (self.sets).push((self.source_number(row) as u32, bytes.len() as u32));
+                Some(self.sets.len() as u32 - 1)
+            });
+            marked.map(|set| row.set = set).is_some()
+        });
+        Excerpt {
+            rows,
+            bytes: bytes.into(),
+            ..self
+        }
     }
 
     /// A route of the Loc-RIB.
@@ -206,8 +234,20 @@ impl<'a> Picker<'a> {
     #[inline]
     pub(crate) fn offer<F: Format>(
         &mut self,
-        (key, path_id, payload): (F::Key, u32, F::Payload),
+        route: (F::Key, u32, F::Payload),
         set: impl FnOnce() -> Option<&'a [u8]>,
+    ) where
+        Key: From<F::Key>,
+    {
+        self.offer_received::<F>(route, || Some((set()?, false)));
+    }
+
+    /// The same, and `set` also says whether the route is long-lived stale.
+    #[inline]
+    pub(crate) fn offer_received<F: Format>(
+        &mut self,
+        (key, path_id, payload): (F::Key, u32, F::Payload),
+        set: impl FnOnce() -> Option<(&'a [u8], bool)>,
     ) where
         Key: From<F::Key>,
     {
@@ -218,7 +258,7 @@ impl<'a> Picker<'a> {
         } && self.cut_at.as_ref().is_none_or(|last| named <= *last)
             && (self.buckets == u64::MAX
                 || self.buckets & crate::change_log::bucket_of(&named) != 0);
-        let Some(set) = is_wanted.then(set).flatten() else {
+        let Some((set, lacks_stale_mark)) = is_wanted.then(set).flatten() else {
             return;
         };
         self.sources.extend(self.next_source.take());
@@ -227,6 +267,7 @@ impl<'a> Picker<'a> {
             path_id,
             nlri: Nlri::new::<F>(&key, payload),
             set: self.sources.len().saturating_sub(1) as u32,
+            lacks_stale_mark,
         };
         self.found.push((row, set));
         if self.found.len() >= self.full_at {

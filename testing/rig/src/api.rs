@@ -80,7 +80,7 @@ impl Rig {
     /// Replaces the configuration, and returns once the cluster has confirmed that.
     pub fn apply_configuration(&self, text: &str) -> Result<()> {
         let node = *self.running().first().context("no node is running")?;
-        let proposal = serde_json::json!({ "source": { "text": text }, "force": true }).to_string();
+        let proposal = serde_json::json!({ "source": { "text": text }, "force": true, "allow_loss_percent": 100 }).to_string();
         // A scenario's next step may be meant to strike while the change is under way.
         let path = "/v1/config?no_wait=true";
         send(self.namespace_of(node), "POST", path, &proposal).map(drop)

@@ -180,7 +180,7 @@ impl Program {
         fs::write(&file, text.to_owned() + &self.cluster_sections)?;
         let mut command = stratus()?;
         command.args(["config", "apply", "--force"]).arg(file);
-        command.env("STRATUS_NO_WAIT", "1");
+        command.envs([("STRATUS_NO_WAIT", "1"), ("STRATUS_ALLOW_LOSS", "100")]);
         Ok(command)
     }
 

@@ -232,6 +232,8 @@ pub struct PeerInfo {
     pub session: Option<SessionInfo>,
     /// How its established session speaks.
     pub dialect: Option<Dialect>,
+    /// The OPEN with which it began that session, or nothing.
+    pub open: std::sync::Arc<[u8]>,
     /// The route targets that it has asked for, unless it takes all. Lists for other nodes leave it out, as it can be long.
     pub filter: Option<rib::TargetFilter>,
     /// Set while it is refused for having passed a limit.
@@ -247,6 +249,7 @@ impl PeerInfo {
             address,
             session: None,
             dialect: None,
+            open: Default::default(),
             filter: None,
             hold_down: None,
             refused_connection: None,

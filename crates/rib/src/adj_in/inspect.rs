@@ -44,8 +44,9 @@ impl AdjIn {
         let keys = picker.keys();
         each_table!(parts, (F, family, parts) => for shard in keys.shards() {
             let mut offer = |set, route| {
-                let is_stale = || family.is_some_and(|it| totals.is_stale(set, it, &self.stale_below));
-                picker.offer::<F>(route, || (!is_stale()).then(|| totals.sets.bytes(set)))
+                let is_below = |epochs| family.is_some_and(|it| totals.is_stale(set, it, epochs));
+                let read = || (totals.sets.bytes(set), is_below(&self.long_lived_below));
+                picker.offer_received::<F>(route, || (!is_below(&self.stale_below)).then(read))
             };
             match &keys {
                 Keys::One(key) => if let Some((key, part)) = key.of::<F>().zip(parts.get(shard)) {

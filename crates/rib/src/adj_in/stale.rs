@@ -3,10 +3,8 @@
 //! Every route carries the refresh epoch in which it was last announced. When the peer has sent a
 //! family again, that family's routes of earlier epochs are stale. They count as withdrawn at once,
 //! but stay until they are purged, so that any copy can still list them.
-//!
-//! Long-lived stale routes (RFC 9494) are stored as they came, and get their mark as they are read.
 
-use bgp::{Attributes, Format, Key, with_format};
+use bgp::{Format, Key, with_format};
 use ids::ShardId;
 
 use super::{AdjIn, RefreshEpoch, Routes, StaleBelow};
@@ -14,14 +12,6 @@ use crate::{
     family::{TableFormat, typed},
     tables::each_table,
 };
-
-/// The attributes of a long-lived stale route, unless it must not be kept.
-#[cold]
-pub(super) fn marked(attrs: &[u8]) -> Option<Vec<u8>> {
-    let mut attrs = Attributes::parse(attrs).ok()?;
-    attrs.mark_stale();
-    (!attrs.communities.contains(&bgp::NO_LLGR)).then(|| attrs.to_bytes())
-}
 
 impl AdjIn {
     /// Routes that are announced from now on belong to `epoch`. One that was last announced in

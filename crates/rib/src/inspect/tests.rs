@@ -193,6 +193,20 @@ fn a_preview_counts_what_the_shards_and_export_then_do() {
         sessions.retain(|it| configs[0].peer(it.0.address).is_some());
         let mut peers = Vec::from_iter(sessions.iter().map(|it| (it.0.address, it.1)));
         peers.push(([10, 0, 3, 1].into(), peers[0].1));
+        // A session that is reset may come back with ADD-PATH, or without.
+        let peers = Vec::from_iter(peers.iter().map(|&(peer, before)| {
+            let add_path_out = peers.choose(rng).unwrap().1.add_path_out;
+            (
+                peer,
+                [
+                    before,
+                    Dialect {
+                        add_path_out,
+                        ..before
+                    },
+                ],
+            )
+        }));
         let mut preview = Preview::new(
             configs.each_ref(),
             (&Arc::default(), &Arc::default()),
@@ -218,7 +232,8 @@ fn a_preview_counts_what_the_shards_and_export_then_do() {
         let found = BTreeMap::from_iter(preview.finish().peers());
         let tables = configs.each_ref().map(|it| decide(it, &sessions));
         for &peer in peers.iter().filter(|it| configs[1].peer(it.0).is_some()) {
-            let [old, new] = [0, 1].map(|side| sent(&configs[side], &tables[side], peer));
+            let [old, new] =
+                [0, 1].map(|side| sent(&configs[side], &tables[side], (peer.0, peer.1[side])));
             let lost = old.keys().filter(|it| !new.contains_key(it)).count();
             let gained = new.keys().filter(|it| !old.contains_key(it)).count();
             let changed = old
@@ -310,7 +325,7 @@ fn a_preview_adds_the_new_igp_costs_to_aigp() {
             .families,
         ..Dialect::default()
     };
-    let peers = [([10, 0, 0, 3].into(), dialect)];
+    let peers = [([10, 0, 0, 3].into(), [dialect; 2])];
     let mut preview = Preview::new(
         configs.each_ref(),
         (&Arc::default(), &Arc::default()),
@@ -323,4 +338,85 @@ fn a_preview_adds_the_new_igp_costs_to_aigp() {
     let findings = preview.finish();
     let counts = Vec::from_iter(findings.peers().map(|(_, it)| (it.before, it.changed)));
     assert_eq!(counts, [(1, 1)]);
+}
+
+/// What 10.0.0.1 makes of a change of its own keys. It and 10.0.0.2 announce one VPN route, and
+/// the one with the `preferred` host number wins. Its filter passes nothing.
+fn vpn_counts(keys: [&str; 2], preferred: [u8; 2]) -> Counts {
+    let configs = [0, 1].map(|side| {
+        let text = format!(
+            "router = {{ asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }}
+            igp = {{ default_cost = 9, costs = {{ '10.0.0.{}' = 1 }} }}
+            policy.none.default = 'reject'
+            group.all = {{ role = 'client', families = ['vpnv4'] }}
+            peer = [{{ address = '10.0.0.0/24', group = 'all' }}, {{ address = '10.0.0.1', group = 'all', {} }}]",
+            preferred[side], keys[side]
+        );
+        Arc::new(Config::parse(&text).unwrap())
+    });
+    let key: Key = "65000:1:10.0.0.0/24".parse().unwrap();
+    let route = bgp::Route::<bgp::Opaque> {
+        key: key.of::<bgp::Opaque>().unwrap(),
+        path_id: 0,
+        payload: bgp::OpaquePayload::of_labels(&[16]),
+    };
+    let excerpts = [1, 2].map(|host| {
+        let (source, ..) = random_session(0, host, &mut StdRng::seed_from_u64(0));
+        let (attrs, mut routes) = (Attributes::new(source.address), AdjIn::default());
+        routes.announce(
+            &attrs.to_bytes(),
+            bgp::RouteBuffer::of(std::slice::from_ref(&route))
+                .routes()
+                .unwrap(),
+            |_, _| {},
+        );
+        let mut picker = Picker::new(everything(None, 10));
+        routes.pick(source, &mut picker);
+        picker.finish()
+    });
+    let peer = [10, 0, 0, 1].into();
+    let dialects = configs.each_ref().map(|config| {
+        let group = &config.peer(peer).unwrap().group;
+        Dialect {
+            families: group.families,
+            add_path_out: group
+                .add_path
+                .send
+                .map_or(Families::NONE, |_| group.families),
+            ..Dialect::default()
+        }
+    });
+    let is_filtered = dialects[0].families.contains(bgp::Family::RtConstrain);
+    let mut preview = Preview::new(
+        configs.each_ref(),
+        (&Arc::default(), &Arc::default()),
+        &[(peer, dialects)],
+        BTreeMap::from_iter(is_filtered.then(|| (peer, crate::TargetFilter::nothing()))),
+        BTreeSet::new(),
+    );
+    let mut batch = preview.batch(excerpts.into(), None);
+    assert!(preview.step(&mut batch, || false));
+    preview.finish().peers().next().unwrap().1
+}
+
+#[test]
+fn a_loss_is_excused_only_if_the_peers_own_path_wins_and_leaves_no_other_to_send() {
+    let (one, two) = ("passive = true", "add_path.send = 2");
+    let shut = "add_path.send = 2, export = 'none'";
+    for (keys, preferred, excused) in [
+        ([one, one], [2, 1], 1),
+        ([two, shut], [1, 1], 0),
+        ([two, shut], [2, 1], 0),
+        ([two, one], [1, 1], 0),
+    ] {
+        let counts = vpn_counts(keys, preferred);
+        assert_eq!((counts.lost, counts.lost_to_own), (1, excused), "{keys:?}");
+    }
+}
+
+#[test]
+fn a_filter_ends_with_rt_constrain() {
+    let keys = ["families = ['vpnv4', 'rt-constrain']", "passive = true"];
+    let counts = vpn_counts(keys, [2, 2]);
+    assert_eq!((counts.before, counts.gained), (0, 1));
 }

@@ -4,6 +4,7 @@ mod addresses;
 mod answers;
 mod current;
 mod identity;
+mod loss_guard;
 mod room;
 mod showing;
 mod stories;
@@ -18,7 +19,7 @@ use super::questions::Question;
 use super::*;
 
 pub(super) async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
-    let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
+    let asked = json!({"source": {"text": text}, "force": true, "allow_loss_percent": 100, "confirm_within_s": within});
     configuration::propose(api, Json(from_value(asked).unwrap())).await
 }
 

@@ -112,7 +112,7 @@ pub(super) fn effects(effects: &Effects) -> String {
     if effects.peers.is_empty() && gained + lost + changed == 0 {
         return sample + "No route changes.\n";
     }
-    // Peers of a group that fare alike share a line.
+    // Peers of a group that fare alike, and lose the same percentage, share a line.
     let mut alike = BTreeMap::new();
     for peer in &effects.peers {
         let Effect {
@@ -121,7 +121,13 @@ pub(super) fn effects(effects: &Effects) -> String {
             changed,
             ..
         } = peer.effect;
-        let key = (std::cmp::Reverse(lost), &peer.group, changed, gained);
+        let percent = 100 * lost / peer.effect.before.max(1);
+        let key = (
+            std::cmp::Reverse((percent, lost)),
+            &peer.group,
+            changed,
+            gained,
+        );
         alike.entry(key).or_insert((peer, 0)).1 += 1;
     }
     let line = |who: String, group: &str, it: Effect| {
@@ -183,6 +189,20 @@ fn partly(percent: usize) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peer_that_loses_all_shares_no_line_with_one_that_loses_little() {
+        let effect = |before| serde_json::json!({"before": before, "gained": 0, "lost": 8, "lost_to_own": 0, "changed": 0});
+        let peers = [("192.0.2.1", 1008), ("192.0.2.2", 8)].map(|(address, before)| {
+            let mut peer = effect(before);
+            (peer["address"], peer["group"]) = (address.into(), "edge".into());
+            peer
+        });
+        let all = serde_json::json!({"tried_percent": 100, "table": effect(1008), "peers": peers, "examples": []});
+        let text = effects(&serde_json::from_value(all).unwrap());
+        let first = Vec::from_iter(text.lines().nth(2).unwrap().split_whitespace());
+        assert_eq!(first, ["192.0.2.2", "edge", "8", "0", "8", "0"]);
+    }
 
     #[test]
     fn the_longest_route_is_explained_with_all_its_attributes() {

@@ -328,13 +328,7 @@ fn origin(tcp: tcp::Opened, dialed: bool, is_restarting: bool, view: &View) -> O
     let (address, config) = (tcp.remote.ip(), &view.config);
     let terms = config.session_fingerprint(address)?;
     let peer = config.peer(address)?;
-    let (router, group) = (&config.router, &peer.group);
-    let open = bgp::Open {
-        asn: router.asn,
-        hold_time: group.hold_time,
-        router_id: router.router_id,
-        capabilities: super::opening::capabilities(group, is_restarting),
-    };
+    let open = super::opening::our_open(config, &peer.group, is_restarting);
     Some(Origin {
         tcp,
         dialed,

@@ -17,6 +17,7 @@ pub(super) fn conduct(replica: &Replica, fsm: &Fsm) -> Conduct {
         least_max_prefixes: replica.routes.least_max_prefixes() as u64,
         prefixes: ByFamily::from_fn(|it| replica.routes.live_len_of(it) as u64),
         ttl: replica.ttl.filter(|_| fsm.has_connection()),
+        bfd_ttl: (replica.bfd.as_ref().map(|it| it.theirs.ttl)).filter(|_| fsm.has_connection()),
         stalled_s: stalled_s(replica),
         long_lived: offer.unwrap_or_default().families(),
     }
@@ -87,7 +88,7 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
             hold_down(at, unfit.to_string())
         }
         Some(Unfit::Ttl) => end_as_too_far(at.fsm),
-        Some(unfit @ Unfit::LongLived) => {
+        Some(unfit @ (Unfit::LongLived | Unfit::BfdTtl)) => {
             let cease = Notification::cease(Cease::ConfigurationChange);
             at.fsm.notify(&cease, Some(&unfit.to_string()));
         }

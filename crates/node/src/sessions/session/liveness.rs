@@ -21,6 +21,8 @@ pub(super) struct Liveness {
     settings: config::Bfd,
     discriminator: u32,
     is_multihop: bool,
+    /// That of the peer's last packet.
+    ttl: u8,
     silent_until: Option<Instant>,
     /// Counts the packets that may leave by a standby.
     turn: usize,
@@ -51,6 +53,7 @@ impl Liveness {
             settings,
             discriminator,
             is_multihop: up.is_some_and(|it| it.theirs.is_multihop),
+            ttl: up.map_or(u8::MAX, |it| it.theirs.ttl),
             silent_until: up.is_none().then(|| now + FIRST_SILENCE),
             turn: 0,
             recorded: up,
@@ -82,6 +85,7 @@ impl Liveness {
         let theirs = BfdPacket {
             peer,
             is_multihop,
+            ttl: self.ttl,
             bytes,
         };
         Some(BfdUp {
@@ -106,6 +110,7 @@ impl Liveness {
                         BfdPacket {
                             peer,
                             is_multihop,
+                            ttl: u8::MAX,
                             bytes,
                         },
                         standby,
@@ -173,7 +178,7 @@ impl Session {
         if bfd.machine.heard().is_some() && bfd.is_multihop != arrived.is_multihop {
             return;
         }
-        bfd.is_multihop = arrived.is_multihop;
+        (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         let is_still_up =
             packet.state == State::Up && packet.your_discriminator == bfd.discriminator;
         if bfd.silent_until.take().is_some() && is_still_up {

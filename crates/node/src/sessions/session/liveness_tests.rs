@@ -67,6 +67,7 @@ impl Ends {
                     BfdPacket {
                         peer,
                         is_multihop,
+                        ttl: 64,
                         bytes,
                     },
                     &mut out,
@@ -129,6 +130,16 @@ fn a_successor_keeps_the_router_up_without_hearing_it_and_gives_it_up_only_once_
     assert!(ends.router_has_stayed_up() && !ends.owner.fsm.has_ended());
     ends.listen_for(2 * TICK);
     assert!(ends.owner.fsm.has_ended());
+}
+
+#[test]
+fn a_ttl_limit_that_bfd_would_not_pass_is_known_to_end_the_session() {
+    let ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.ttl = Some(255));
+    let unfit = |hops: u8| {
+        let new = config(&format!("bfd.enabled = true, ttl_security = {hops}"));
+        new.why_unfit(ends.owner.address(), &ends.owner.conduct())
+    };
+    assert_eq!([4, 200].map(unfit), [Some(config::Unfit::BfdTtl), None]);
 }
 
 #[test]

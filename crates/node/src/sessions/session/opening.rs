@@ -1,9 +1,32 @@
 //! What we offer in an OPEN, and what we tell the operator when the peer's does not fit.
 
-use bgp::{Agreement, Capabilities, ExpectedAs, Families, Notification, Open, OpenError};
-use config::{Group, Peer, Role};
+use std::net::IpAddr;
 
-pub(super) fn capabilities(group: &Group, restarting: bool) -> Capabilities {
+use bgp::{
+    Agreement, Capabilities, Dialect, ExpectedAs, Families, Message, Notification, Open, OpenError,
+};
+use config::{Config, Group, Peer, Role};
+
+pub(super) fn our_open(config: &Config, group: &Group, restarting: bool) -> Open {
+    Open {
+        asn: config.router.asn,
+        hold_time: group.hold_time,
+        router_id: config.router.router_id,
+        capabilities: capabilities(group, restarting),
+    }
+}
+
+/// What a new session would speak, if the peer sent this OPEN again. None if that would be refused.
+pub fn dialect_on_return(config: &Config, peer: IpAddr, open: &[u8]) -> Option<Dialect> {
+    let (peer, mut decoder) = (config.peer(peer)?, bgp::Decoder::default());
+    let Message::Open(theirs) = decoder.decode(open, &Dialect::default()).ok()? else {
+        return None;
+    };
+    let agreed = negotiate(&our_open(config, &peer.group, false), &theirs, peer);
+    Some(agreed.ok()?.dialect)
+}
+
+fn capabilities(group: &Group, restarting: bool) -> Capabilities {
     let offered = |wanted| {
         if wanted {
             group.add_path.families

@@ -228,6 +228,8 @@ fn read_bfd(it: &handover::Bfd, replica: &Replica) -> Result<BfdUp> {
         theirs: BfdPacket {
             peer: replica.peer(),
             is_multihop: it.is_multihop,
+            // The peer's next packet corrects it.
+            ttl: u8::MAX,
             bytes: it.peer_packet[..].try_into().map_err(refused)?,
         },
     })

@@ -80,6 +80,7 @@ impl Gate {
         Some(BfdPacket {
             peer,
             is_multihop,
+            ttl: udp.ttl,
             bytes,
         })
     }

@@ -114,7 +114,9 @@ impl Audience {
                 (rules.zip(field.path(side, offer).ok()))
                     .is_none_or(|(it, path)| it.is_own(*from, key, &path))
             };
-            let is_filtered = family.is_constrained() && !self.filters.is_empty();
+            let is_filtered = family.is_constrained()
+                && !self.filters.is_empty()
+                && rules.is_some_and(|it| it.carries(Family::RtConstrain));
             let path = is_filtered.then(|| field.path(side, offer).ok()).flatten();
             let targets = path.map(|it| targets_of(it.attrs).collect());
             self.sent[side].extend(fitting.map(|(attrs, _)| Sent {
@@ -180,7 +182,7 @@ impl Audience {
 
     fn count_apart(&self, peer: IpAddr, common: Counts, field: &mut Field<'_>, tally: &mut Tally) {
         let mut own = self.compare(Some(peer), field, Some(tally));
-        own.lost_to_own = own.lost.max(0) * i64::from(self.is_own_path_chosen(peer, field));
+        own.lost_to_own = own.lost.max(0) * i64::from(self.does_own_path_win(peer, field));
         let deviation = tally.deviations.entry(peer).or_default();
         deviation.add(own, 1);
         deviation.add(common, -1);
@@ -192,9 +194,12 @@ impl Audience {
             .is_none_or(|(filter, all)| all.iter().any(|&it| filter.has(it)))
     }
 
-    fn is_own_path_chosen(&self, peer: IpAddr, field: &mut Field<'_>) -> bool {
-        let mut ranking = field.ranking(NEW, self.takes(NEW, field.key.family()));
-        (ranking.next()).is_some_and(|best| field.source(field.pick(best)).address == peer)
+    /// Whether the change makes the peer's own path the best, and leaves no other to send to it.
+    fn does_own_path_win(&self, peer: IpAddr, field: &mut Field<'_>) -> bool {
+        let family = field.key.family();
+        let [old, mut new] = [OLD, NEW].map(|side| field.ranking(side, self.takes(side, family)));
+        let is_own = |place| field.source(field.pick(place)).address == peer;
+        !old.take(1).any(is_own) && !new.is_empty() && new.all(is_own)
     }
 
     /// Counts the prefix for one peer, which is not sent its own paths. It may become one of the `examples`.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bgp::{Dialect, Family, Key};
-use config::{Config, Group};
+use config::{Config, Group, Location};
 use guard::Quarantine;
 use hashbrown::HashMap;
 
@@ -25,7 +25,7 @@ use self::{
     field::{Field, Offer, Rankings},
 };
 use super::{Accepted, Excerpt, Importer, Outbound, Refusal, inbound::Cause};
-use crate::{Source, import::Import, secret::SecretHash};
+use crate::{Source, facts::RoaState, import::Import, secret::SecretHash};
 
 /// Indexes what there is one of for the old configuration, and one for the new.
 const OLD: usize = 0;
@@ -72,19 +72,23 @@ struct Sender {
 }
 
 impl Preview {
-    /// `sessions` are those that are established, and `filters` those of the ones that have any.
+    /// `sessions` are those that are established, with what they speak before and after the change.
+    /// `filters` are those of the ones that have any.
     pub fn new(
         configs: [&Arc<Config>; 2],
         (quarantine, facts): (&Arc<Quarantine>, &Arc<crate::Facts>),
-        sessions: &[(IpAddr, Dialect)],
+        sessions: &[(IpAddr, [Dialect; 2])],
         filters: BTreeMap<IpAddr, crate::TargetFilter>,
         leaving: BTreeSet<IpAddr>,
     ) -> Preview {
         let is_table_same = leaving.is_empty() && !may_change_table(configs[OLD], configs[NEW]);
         let mut audiences = vec![Audience::new(None)];
         let (mut offsets, mut findings) = (BTreeMap::new(), Findings::default());
-        for (peer, dialect) in sessions.iter().filter(|(it, _)| !leaving.contains(it)) {
-            let rules = configs.map(|it| Some(Outbound::new(it, &it.peer(*peer)?.group, dialect)));
+        for (peer, dialects) in sessions.iter().filter(|(it, _)| !leaving.contains(it)) {
+            let rules = [OLD, NEW].map(|side| {
+                let group = &configs[side].peer(*peer)?.group;
+                Some(Outbound::new(configs[side], group, &dialects[side]))
+            });
             let [Some(old), Some(new)] = rules else {
                 continue;
             };
@@ -124,6 +128,28 @@ impl Preview {
     /// False if two configurations alone show that no route can change, while all sessions go on.
     pub fn is_needed(old: &Config, new: &Config) -> bool {
         may_change_table(old, new) || crate::export::changes_export(old, new)
+    }
+
+    /// Why the new configuration cannot be tried, if it needs ROAs or IGP costs that are not among the `facts`.
+    pub fn missing_input([old, new]: [&Config; 2], facts: &crate::Facts) -> Option<&'static str> {
+        let validates_anew = |(was, is): (&Group, &Group)| {
+            is.import.validates() && was.import.fingerprint() != is.import.fingerprint()
+        };
+        let has_new_root = |is: &Location| {
+            let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
+            !is.routers.is_empty() && !old.locations.iter().any(is_same)
+        };
+        let has_roas = old.rpki.is_some() && facts.roa_state() == RoaState::Loaded;
+        if !has_roas && Config::groups_across(old, new).any(validates_anew) {
+            Some(
+                "a changed import policy matches on `rpki`, and the cluster has no ROAs; apply [rpki] \
+                 first, and wait until `stratus show rpki` counts some",
+            )
+        } else if new.locations.iter().any(has_new_root) {
+            Some("the IGP costs from other `routers` are known only once those are in force")
+        } else {
+            None
+        }
     }
 
     /// The routes up to `last`, of which these excerpts of Adj-RIBs-In must have every path.

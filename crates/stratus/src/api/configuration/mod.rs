@@ -172,9 +172,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         });
     }
     let met = api.in_force().await?.version;
-    let is_forced = asked.force && !asked.dry_run;
-    let usual_loss = if is_forced { 100 } else { MOST_LOSS_PERCENT };
-    let most_loss = asked.allow_loss_percent.unwrap_or(usual_loss);
+    let most_loss = asked.allow_loss_percent.unwrap_or(MOST_LOSS_PERCENT);
     let is_tried = (asked.dry_run || from_file) && most_loss < 100;
     let _previewing = OptionFuture::from(is_tried.then(|| api.previewing.lock())).await;
     let mut turn = Some(api.reading.turn(from_file).await);

@@ -8,9 +8,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bgp::{Dialect, Family};
 use config::Config;
-use control::resets::tightened;
-use node::observe::PeerInfo;
+use node::observe::{PeerInfo, SessionInfo};
 use rib::SHARDS;
 use rib::inspect::{Counts, Findings, Kind, Preview};
 use tokio::time::Instant;
@@ -23,7 +23,7 @@ use crate::api::{Api, Failure, peers};
 
 /// A change is refused if the table or some peer would lose more of its prefixes, unless that is allowed.
 pub(crate) const MOST_LOSS_PERCENT: u8 = 10;
-/// So few are no large loss, whatever their share.
+/// So few are no large loss, unless they are all.
 const SMALL_LOSS: u64 = 10;
 /// After this, the shards that have been tried stand for all. They are drawn by a hash of the prefix.
 const PREVIEW_TIME: Duration = Duration::from_secs(15);
@@ -39,18 +39,28 @@ impl Api {
     ) -> Result<Option<Effects>, Failure> {
         let both = (old.clone(), new.clone());
         let is_needed =
-            move || Preview::is_needed(&both.0, &both.1) || !tightened(&both.0, &both.1).is_empty();
+            move || Preview::is_needed(&both.0, &both.1) || Config::may_end_any(&both.0, &both.1);
         if !aside(is_needed).await? {
             return Ok(None);
         }
         let (mut sessions, mut leaving) = (Vec::new(), BTreeSet::new());
         let (all, mut filters) = (self.all_peers(TAKEOVER_TIME).await?, BTreeMap::new());
         let map = self.view_again().await?.map;
+        let mut has_routes = false;
         for peer in all {
-            sessions.extend(peer.dialect.map(|dialect| (peer.address, dialect)));
-            let Some(session) = peer.session else {
+            let Some(session) = &peer.session else {
                 continue;
             };
+            has_routes |= session.routes > 0;
+            let after = match fate([old, new], &peer, session) {
+                Fate::Stays => peer.dialect,
+                Fate::Returns(dialect) => Some(dialect),
+                Fate::Leaves => {
+                    leaving.insert(peer.address);
+                    continue;
+                }
+            };
+            sessions.extend((peer.dialect.zip(after)).map(|it| (peer.address, it.into())));
             if session.constrained {
                 let (owner, question) = (
                     peers::owner(&map, peer.address)?,
@@ -59,13 +69,14 @@ impl Api {
                 let info: PeerInfo = self.ask(&map, owner, question).await?;
                 filters.extend(info.filter.map(|it| (peer.address, it)));
             }
-            let is_cut_off = old.reaches(peer.address.into()) && !new.reaches(peer.address.into());
-            if is_cut_off || new.why_unfit(peer.address, &session.conduct).is_some() {
-                leaving.insert(peer.address);
-            }
         }
         let (both, quarantine) = ([old.clone(), new.clone()], map.quarantine.clone());
         let facts = self.outside_facts().await?;
+        let missing = Preview::missing_input([old, new], &facts).map(str::to_owned);
+        let missing = missing.or_else(|| sessions.iter().find_map(missing_memberships));
+        if let Some(why) = missing.filter(|_| has_routes) {
+            return Err(Failure::conflict(why));
+        }
         let begin = move || {
             Preview::new(
                 both.each_ref(),
@@ -132,6 +143,34 @@ impl Api {
     }
 }
 
+/// What a change does to a session.
+enum Fate {
+    Stays,
+    /// It is reset, and the peer is taken to come back with the same OPEN and the same routes.
+    Returns(Dialect),
+    Leaves,
+}
+
+fn fate([old, new]: [&Config; 2], peer: &PeerInfo, session: &SessionInfo) -> Fate {
+    let address = peer.address;
+    let is_cut_off = old.reaches(address.into()) && !new.reaches(address.into());
+    if is_cut_off || new.why_unfit(address, &session.conduct).is_some() {
+        Fate::Leaves
+    } else if old.session_fingerprint(address) == new.session_fingerprint(address) {
+        Fate::Stays
+    } else {
+        // A peer that is away has no OPEN, and the reset ends its stale routes.
+        node::dialect_on_return(new, address, &peer.open).map_or(Fate::Leaves, Fate::Returns)
+    }
+}
+
+fn missing_memberships((peer, dialects): &(IpAddr, [Dialect; 2])) -> Option<String> {
+    let [had, has] = dialects.map(|it| it.families.contains(Family::RtConstrain));
+    (has && !had).then(|| {
+        format!("{peer} would agree to RT-constrain, and has yet to say which targets it wants")
+    })
+}
+
 fn effects(findings: &Findings, tried_shards: usize, old: &Config) -> Effects {
     let of_peer = |(address, counts): (IpAddr, Counts)| PeerEffect {
         address,
@@ -179,7 +218,7 @@ fn effect(counts: Counts) -> Effect {
 fn too_much_loss(effects: &Effects, most_percent: u8) -> Option<String> {
     let is_over = |it: &Effect| {
         let lost = it.lost - it.lost_to_own;
-        lost > SMALL_LOSS && 100 * lost > u64::from(most_percent) * it.before
+        (lost > SMALL_LOSS || lost == it.before) && 100 * lost > u64::from(most_percent) * it.before
     };
     let over = effects.peers.iter().filter(|it| is_over(&it.effect));
     let (who, Effect { lost, before, .. }) = match over.max_by_key(|it| it.effect.lost) {

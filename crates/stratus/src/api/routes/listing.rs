@@ -444,16 +444,13 @@ impl Api {
                 if peer.is_none() {
                     window = listing.window(keys, map.in_service().count());
                 }
-                let importer = || Box::new(Importer::new(&config, &map.quarantine, facts));
-                let rules = match import {
-                    Import::Anything => Rules::Received,
-                    _ => Rules::Import(importer(), config.clone(), import),
-                };
-                (
-                    self.received(peer.map_or(Whose::All, Whose::Peer), window)
-                        .await?,
-                    rules,
-                )
+                let whose = peer.map_or(Whose::All, Whose::Peer);
+                if matches!(import, Import::Anything) {
+                    return Ok((self.as_received(whose, window).await?, Rules::Received));
+                }
+                let importer = Box::new(Importer::new(&config, &map.quarantine, facts));
+                let rules = Rules::Import(importer, config.clone(), import);
+                (self.before_import(whose, window).await?, rules)
             }
             Table::Sent(peer, dialect, ref filter) => {
                 // During a change of policy, the rules fit only the decisions of the same moment.

@@ -144,8 +144,19 @@ impl Api {
         Piece::of(vec![excerpt])
     }
 
-    /// Of Adj-RIBs-In. Each session is accounted for once, by its owner.
-    pub(crate) async fn received(&self, whose: Whose, window: Window) -> Result<Piece, Failure> {
+    /// Of Adj-RIBs-In, as import is given them.
+    pub(crate) async fn before_import(
+        &self,
+        whose: Whose,
+        window: Window,
+    ) -> Result<Piece, Failure> {
+        let Piece { excerpts, last } = self.as_received(whose, window).await?;
+        let excerpts = Vec::from_iter(excerpts.into_iter().map(Excerpt::with_stale_marks));
+        Ok(Piece { excerpts, last })
+    }
+
+    /// The same as the peers sent them. Each session is accounted for once, by its owner.
+    pub(crate) async fn as_received(&self, whose: Whose, window: Window) -> Result<Piece, Failure> {
         let (mut left, mut peer) = (Vec::from_iter((0..SLOTS as u16).map(SlotId)), None);
         match whose {
             Whose::All => {}
@@ -235,7 +246,7 @@ impl Api {
                 let window = window(keys.clone(), nodes);
                 let piece = match table {
                     Table::LocRib => api.decisions(window).await?,
-                    Table::Received(whose) => api.received(whose, window).await?,
+                    Table::Received(whose) => api.before_import(whose, window).await?,
                 };
                 let next = following(&keys, piece.routes(), piece.last.clone());
                 let first_left = next.as_ref().and_then(|it| it.shards().next());

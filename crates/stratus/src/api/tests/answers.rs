@@ -66,7 +66,7 @@ async fn a_large_loss_is_refused_at_every_moment_of_a_takeover() {
         json!({"force": true, "allow_loss_percent": 99}),
     );
     assert!(bench.serve(limited).await.is_err());
-    let allowed = refuse_all(api, &text, json!({"force": true}));
+    let allowed = refuse_all(api, &text, json!({"allow_loss_percent": 100}));
     assert!(bench.serve(allowed).await.unwrap().applied);
 }
 

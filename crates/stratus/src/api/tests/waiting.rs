@@ -16,7 +16,7 @@ async fn with_routes_held_back(nodes: usize) -> Bench {
 /// Returns whether the answer says that the change is still under way.
 async fn let_in(bench: &mut Bench, node: usize, no_wait: bool, within: Option<u64>) -> bool {
     let text = bench.status(node).settings.text.replace("reject", "accept");
-    let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
+    let asked = json!({"source": {"text": text}, "force": true, "allow_loss_percent": 100, "confirm_within_s": within});
     let (asked, query) = (from_value(asked).unwrap(), Query(model::NoWait { no_wait }));
     let answer = configuration::convergence::propose(bench.api(node), query, Json(asked));
     bench.serve(answer).await.unwrap().underway

@@ -1,0 +1,132 @@
+//! Which changes `apply` refuses for the routes that they lose, or may lose.
+
+use serde_json::Value;
+
+use super::showing::with_routes;
+use super::*;
+
+/// Graceful restart of IPv4 unicast, with a restart time of so many seconds.
+fn graceful_restart(seconds: u8) -> [u8; 10] {
+    [2, 8, 64, 6, 0, seconds, 0, 1, 1, 0x80]
+}
+
+const LONG_LIVED: [u8; 11] = [2, 9, 71, 7, 0, 1, 1, 0x80, 0, 0xff, 0];
+
+async fn announce_eleven(bench: &mut Bench) {
+    (0..11).for_each(|n| bench.announce(&format!("192.168.{n}.0/24")));
+    bench.run(2).await;
+}
+
+async fn with_eleven_routes() -> Bench {
+    let mut bench = Bench::running(1).await;
+    bench.connect_peer().await;
+    announce_eleven(&mut bench).await;
+    bench
+}
+
+/// The peer has sent eleven routes over a session with these capabilities, and has gone away.
+async fn with_stale_routes(parameters: &[u8]) -> Bench {
+    let mut bench = Bench::running(1).await;
+    bench.connect_peer().await;
+    let edit = ("passive", "long_lived_stale_time = 3600\npassive");
+    assert_eq!(refusal(&mut bench, edit, json!({})).await, "");
+    bench.reset_connection();
+    bench.open_session_with(parameters).await;
+    announce_eleven(&mut bench).await;
+    bench.reset_connection();
+    bench.run(5).await;
+    bench
+}
+
+/// Proposes to replace one part of the text with another. The answer is empty if that is done.
+async fn refusal(bench: &mut Bench, (from, to): (&str, &str), mut asked: Value) -> String {
+    let status = bench.status(0);
+    assert!(status.settings.text.contains(from));
+    asked["source"] = json!({"text": status.settings.text.replace(from, to)});
+    asked["if_version"] = status.map.unwrap().settings_version.into();
+    let answer = configuration::propose(bench.api(0), Json(from_value(asked).unwrap()));
+    (bench.serve(answer).await.err()).map_or(String::new(), |it| it.1)
+}
+
+async fn assert_refused(bench: &mut Bench, edit: (&str, &str), words: &str) {
+    let refusal = refusal(bench, edit, json!({})).await;
+    assert!(refusal.contains(words), "{edit:?}: {refusal}");
+    assert!(refusal.contains("--allow-loss"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_cut_off_takes_its_routes_away() {
+    let mut bench = with_eleven_routes().await;
+    let edit = ("192.0.2.0/24", "192.0.2.0/30");
+    assert_refused(&mut bench, edit, "lose 11 of its 11").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_reset_comes_back_only_if_its_open_would_be_accepted() {
+    let mut bench = with_eleven_routes().await;
+    assert_refused(&mut bench, ("65000", "65001"), "lose 11 of its 11").await;
+    let edit = ("'client'", "'non-client'");
+    assert_eq!(refusal(&mut bench, edit, json!({})).await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reset_ends_the_stale_routes_of_a_peer_that_is_away() {
+    let mut bench = with_stale_routes(&graceful_restart(200)).await;
+    let edit = ("passive", "add_path.receive = true\npassive");
+    assert_refused(&mut bench, edit, "lose 11 of its 11").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_is_shown_long_lived_stale_routes_with_their_mark() {
+    let mut bench = with_stale_routes(&[&graceful_restart(1)[..], &LONG_LIVED].concat()).await;
+    for (mut query, count) in [
+        (json!({"all": true}), 11),
+        (json!({"from": "192.0.2.7"}), 0),
+    ] {
+        query["community"] = "llgr-stale".into();
+        let answer = routes::listing::list(bench.api(0), Query(from_value(query).unwrap()));
+        let body = async { axum::body::to_bytes(answer.await.unwrap().into_body(), 1 << 20).await };
+        let lines = bench.serve(body).await.unwrap();
+        assert_eq!(str::from_utf8(&lines).unwrap().lines().count(), count);
+    }
+    let edit = (
+        "prefix = ['198.18.0.0/15 le 32']",
+        "community = ['llgr-stale']",
+    );
+    assert_refused(&mut bench, edit, "lose 11 of its 11").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_on_rpki_cannot_be_tried_without_roas() {
+    let mut bench = with_eleven_routes().await;
+    let term = "match.prefix = ['198.18.0.0/15 le 32'], then.action = 'reject' }]";
+    let both = "match.rpki = ['invalid'], then.action = 'reject' }]\n\
+                [rpki]\ncaches = ['192.0.2.53:3323']\nstartup_wait = 0";
+    assert_refused(&mut bench, (term, both), "no ROAs").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_igp_routers_cannot_be_tried() {
+    let mut bench = with_eleven_routes().await;
+    let edit = (
+        "[policy.in]",
+        "[igp]\nrouters = ['10.255.0.1']\n[policy.in]",
+    );
+    assert_refused(&mut bench, edit, "`routers`").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_all_routes_is_large_however_few_they_are() {
+    let mut bench = with_routes(1).await;
+    let edit = ("198.18.0.0/15", "0.0.0.0/0");
+    assert_refused(&mut bench, edit, "lose 1 of its 1").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_allows_no_loss() {
+    let (mut bench, edit) = (with_eleven_routes().await, ("198.18.0.0/15", "0.0.0.0/0"));
+    let forced = refusal(&mut bench, edit, json!({"force": true})).await;
+    assert!(forced.contains("lose 11 of its 11"), "{forced}");
+    let allowed = json!({"allow_loss_percent": 100});
+    assert_eq!(refusal(&mut bench, edit, allowed).await, "");
+}
