@@ -316,3 +316,9 @@ A second reader, who wrote none of these changes, compared them with 97dcb383. T
 | `many_locations_take_nodes_out`, `hand-over` | Over 256 locations are possible, and the churn lasts 10 s. | The first is as strict. The second is new: its upgrade may now take 10 s, and not 3. |
 | `backlog.rs`, again | The churn that must be no flood has one withdrawal or new route in twenty. Pure replacements are now [a flood](joins-under-change.md). | It follows the rule, and shows nothing of peers. |
 | export's search | A peer that reconnects in the closing churn sends its memberships. | As strict: the bound on its marker is the same. |
+
+## The model of best path, and parked routes
+
+`a_sweep_may_be_decided_one_route_at_a_time` failed on [one seed](carrier.md), where a route had run out of fallbacks and waited for a barrier, as `select/proof.rs` intends.
+The model now allows that for a route that is parked, and still demands the right choice after one barrier. The seed is kept, and fails with the old model.
+A tester of the shards found the cause and proposed this change, and somebody else checked and made it.
