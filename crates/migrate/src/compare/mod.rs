@@ -8,6 +8,8 @@ mod cause;
 mod mrt;
 mod route;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +25,8 @@ pub use session::{Client, Session};
 #[derive(Clone, Default)]
 pub struct Table {
     paths: BTreeMap<Key, Vec<Stored>>,
+    /// Those of the session, or those of which the dump has routes.
+    families: bgp::Families,
     /// If it is from a dump: whether that has any extended community. FRR leaves them out.
     dump: Option<bool>,
 }
@@ -31,6 +35,17 @@ impl Table {
     /// How many prefixes it has.
     pub fn prefixes(&self) -> usize {
         self.paths.len()
+    }
+
+    /// Leaves out the paths that come from the same announcement as `route`.
+    pub fn remove_kin(&mut self, route: &Route) {
+        let Ok(key) = route.prefix.parse::<Key>() else {
+            return;
+        };
+        let mut paths = self.paths.remove(&key).unwrap_or_default();
+        paths.retain(|it| Route::of(&key, it).is_none_or(|it| route.kinship(&it).is_none()));
+        self.paths
+            .extend((!paths.is_empty()).then_some((key, paths)));
     }
 }
 
@@ -45,26 +60,32 @@ pub struct Difference {
     is_from_dump: bool,
 }
 
+/// What a comparison has found.
+#[derive(Default)]
+pub struct Compared {
+    /// How many prefixes either has.
+    pub prefixes: usize,
+    /// Those on which they differ.
+    pub differences: BTreeMap<Key, Difference>,
+    /// What Stratus has, and the other's table says nothing of.
+    pub not_compared: BTreeSet<String>,
+}
+
 /// Holds our routes against a table, a prefix at a time.
 pub struct Comparison {
     theirs: Table,
     /// Those of the prefix in hand.
     ours: Vec<Route>,
-    ignored: BTreeSet<Key>,
-    differences: BTreeMap<Key, Difference>,
-    prefixes: usize,
+    found: Compared,
 }
 
 impl Comparison {
-    /// `ignored` are prefixes that are not compared.
-    pub fn new(mut theirs: Table, ignored: BTreeSet<Key>) -> Comparison {
-        theirs.paths.retain(|key, _| !ignored.contains(key));
+    /// It has none of our routes yet.
+    pub fn new(theirs: Table) -> Comparison {
         Comparison {
             theirs,
             ours: Vec::new(),
-            ignored,
-            differences: BTreeMap::new(),
-            prefixes: 0,
+            found: Compared::default(),
         }
     }
 
@@ -80,28 +101,40 @@ impl Comparison {
         self.ours.push(route);
     }
 
-    /// Returns how many prefixes either has, and those on which they differ, in order.
-    pub fn finish(mut self) -> (usize, BTreeMap<Key, Difference>) {
+    /// Compares what is left.
+    pub fn finish(mut self) -> Compared {
         self.close_prefix();
         while let Some((key, theirs)) = self.theirs.paths.pop_first() {
             self.compare(key, Vec::new(), &theirs);
         }
-        (self.prefixes, self.differences)
+        self.found
     }
 
     fn close_prefix(&mut self) {
         let ours = std::mem::take(&mut self.ours);
         let key = ours.first().and_then(|it| it.prefix.parse::<Key>().ok());
-        if let Some(key) = key.filter(|key| !self.ignored.contains(key)) {
-            let theirs = self.theirs.paths.remove(&key).unwrap_or_default();
-            self.compare(key, ours, &theirs);
+        match key {
+            Some(key) if self.theirs.families.contains(key.family()) => {
+                let theirs = self.theirs.paths.remove(&key).unwrap_or_default();
+                self.compare(key, ours, &theirs);
+            }
+            Some(key) => {
+                let source = self.theirs.dump.map_or("session", |_| "dump");
+                let what = format!("the family {}, which the {source} lacks", key.family());
+                self.found.not_compared.insert(what);
+            }
+            None => {}
         }
     }
 
     fn compare(&mut self, key: Key, mut ours: Vec<Route>, theirs: &[Stored]) {
-        self.prefixes += 1;
+        self.found.prefixes += 1;
         let mut theirs = Vec::from_iter(theirs.iter().filter_map(|path| Route::of(&key, path)));
         if let Some(has_extended) = self.theirs.dump {
+            if !has_extended && ours.iter().any(Route::has_extended_communities) {
+                let what = "extended communities, of which the dump has none (FRR leaves them out)";
+                self.found.not_compared.insert(what.to_owned());
+            }
             (ours.iter_mut().chain(&mut theirs))
                 .for_each(|it| it.keep_what_dumps_have(has_extended));
         }
@@ -130,7 +163,7 @@ impl Comparison {
                 changed,
                 is_from_dump: self.theirs.dump.is_some(),
             };
-            self.differences.insert(key, difference);
+            self.found.differences.insert(key, difference);
         }
     }
 }

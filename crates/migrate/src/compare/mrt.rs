@@ -47,6 +47,7 @@ pub fn read_dump(file: impl Read) -> anyhow::Result<Table> {
                     .is_ok_and(|it| !it.extended_communities.is_empty());
             }
             path.attrs = sets.get(&path.attrs).expect("it was just put in").clone();
+            table.families.insert(key.family());
             table.paths.entry(key).or_default().push(path);
         })?;
     }
@@ -190,6 +191,8 @@ fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
             // Only these are compared. BIRD writes no flags on those that a filter has set.
             (1 | 2 | 5, value) => put(&mut kept, TRANSITIVE, code, value),
             (4, value) => put(&mut kept, OPTIONAL, code, value),
+            // BIRD keeps a list that a filter has emptied.
+            (8 | 16 | 32, []) => {}
             (8 | 16 | 32, value) => put(&mut kept, OPTIONAL | TRANSITIVE, code, value),
             _ => {}
         }
@@ -247,6 +250,18 @@ mod tests {
             ),
         ]
         .concat()
+    }
+
+    #[test]
+    fn an_emptied_list_of_communities_is_no_list() {
+        let file = dump("8.0.0.0/8", &[0xc0, 8, 0, 0x40, NEXT_HOP, 4, 10, 0, 0, 9]);
+        let (key, paths) = read_dump(&file[..]).unwrap().paths.pop_first().unwrap();
+        assert!(
+            Route::of(&key, &paths[0])
+                .unwrap()
+                .to_string()
+                .contains("via 10.0.0.9")
+        );
     }
 
     #[test]

@@ -20,6 +20,7 @@ pub struct Route {
     med: Option<u32>,
     communities: Vec<String>,
     originator_id: Option<Ipv4Addr>,
+    cluster_list: Vec<Ipv4Addr>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     labels: Vec<u32>,
     other_attributes: Vec<OtherAttribute>,
@@ -47,6 +48,11 @@ impl Route {
             code: it.code,
             value: it.value.iter().map(|byte| format!("{byte:02x}")).collect(),
         };
+        // Our decoder keeps no more of those that Stratus would not pass on.
+        let dropped = attrs.dropped().map(|(code, bytes)| OtherAttribute {
+            code,
+            value: format!("({bytes} bytes)"),
+        });
         Some(Route {
             prefix: key.to_string(),
             from: path.from,
@@ -58,7 +64,8 @@ impl Route {
             communities: attrs.communities_as_text(),
             originator_id: attrs.originator_id,
             labels: path.labels.clone(),
-            other_attributes: attrs.other_attributes().map(other).collect(),
+            other_attributes: attrs.other_attributes().map(other).chain(dropped).collect(),
+            cluster_list: attrs.cluster_list.clone(),
         })
     }
 
@@ -80,10 +87,14 @@ impl Route {
         is_same_source.then(|| alike.into_iter().filter(|&it| it).count())
     }
 
+    pub(super) fn has_extended_communities(&self) -> bool {
+        self.communities.iter().any(|it| is_extended(it))
+    }
+
     /// Leaves only what every router's MRT dump has.
     pub(super) fn keep_what_dumps_have(&mut self, has_extended_communities: bool) {
         self.other_attributes.clear();
-        let is_extended = |it: &String| it.starts_with(['r', '0']) && it.contains(['r', 'x']);
+        self.cluster_list.clear();
         (self.communities).retain(|it| has_extended_communities || !is_extended(it));
     }
 
@@ -97,7 +108,7 @@ impl Route {
         differing.map(phrase).collect()
     }
 
-    fn attributes(&self) -> [(&'static str, String); 8] {
+    fn attributes(&self) -> [(&'static str, String); 9] {
         let sorted = |mut items: Vec<String>| {
             items.sort();
             format!("[{}]", items.join(" "))
@@ -108,7 +119,10 @@ impl Route {
             .map(|it| format!("{}={}", it.code, it.value));
         [
             ("the next hop", self.next_hop.to_string()),
-            ("the AS path", format!("[{}]", self.as_path)),
+            (
+                "the AS path",
+                format!("[{}]", with_sorted_sets(&self.as_path)),
+            ),
             ("the origin", self.origin.clone()),
             (
                 "LOCAL_PREF",
@@ -116,10 +130,29 @@ impl Route {
             ),
             ("MED", self.med.unwrap_or(0).to_string()),
             ("the list of communities", sorted(self.communities.clone())),
+            ("CLUSTER_LIST", format!("{:?}", self.cluster_list)),
             ("the label", format!("{:?}", self.labels)),
             ("the list of other attributes", sorted(others.collect())),
         ]
     }
+}
+
+fn is_extended(community: &str) -> bool {
+    community.starts_with(['r', '0']) && community.contains(['r', 'x'])
+}
+
+/// An AS_SET has no order.
+fn with_sorted_sets(as_path: &str) -> String {
+    let items = as_path.split(' ').map(|item| match item.strip_prefix('{') {
+        Some(set) => {
+            let mut members = Vec::from_iter(set.trim_end_matches('}').split(','));
+            members.sort_by_key(|it| (it.len(), *it));
+            members.dedup();
+            format!("{{{}}}", members.join(","))
+        }
+        None => item.to_owned(),
+    });
+    Vec::from_iter(items).join(" ")
 }
 
 /// Such as "the path from 192.0.2.1 via 192.0.2.9 [64500 64501]".

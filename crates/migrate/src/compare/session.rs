@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -13,7 +14,7 @@ use bgp::{
 
 use super::{Stored, Table};
 
-/// In seconds. It outlasts a comparison of full tables, during which nothing is sent.
+/// In seconds.
 const HOLD_TIME: u16 = 600;
 
 /// Who we are in the session.
@@ -40,6 +41,8 @@ pub struct Session {
     decoder: Decoder,
     unread: Vec<u8>,
     table: Table,
+    /// The KEEPALIVEs end when this is dropped.
+    keepalives: Option<mpsc::Sender<()>>,
 }
 
 impl Session {
@@ -76,6 +79,7 @@ impl Session {
             decoder: Decoder::default(),
             unread: Vec::new(),
             table: Table::default(),
+            keepalives: None,
         };
         let mut heard = Instant::now();
         while session
@@ -94,11 +98,6 @@ impl Session {
     /// What it has sent so far.
     pub fn table(&self) -> Table {
         self.table.clone()
-    }
-
-    /// The families that the session has.
-    pub fn families(&self) -> Families {
-        self.dialect.map_or(Families::NONE, |it| it.families)
     }
 
     /// Goes on listening for a while, so that what was on its way arrives.
@@ -143,8 +142,14 @@ impl Session {
                             theirs.router_id
                         )
                     };
-                    self.dialect = Some(agreed.map_err(refusal)?.dialect);
+                    let agreed = agreed.map_err(refusal)?;
+                    self.dialect = Some(agreed.dialect);
+                    self.table.families = agreed.dialect.families;
                     self.stream.write_all(KEEPALIVE)?;
+                    if agreed.hold_time > 0 {
+                        self.keepalives =
+                            Some(keep_alive(self.stream.try_clone()?, agreed.hold_time));
+                    }
                 }
                 Message::Update(update) => {
                     update
@@ -154,10 +159,8 @@ impl Session {
                     apply(update, &mut self.table);
                     has_routes = true;
                 }
-                // It sends them as often as the hold time calls for.
-                Message::Keepalive => self.stream.write_all(KEEPALIVE)?,
                 Message::Notification(why) => bail!("it has ended the session: {why}"),
-                Message::RouteRefresh(_) => {}
+                Message::Keepalive | Message::RouteRefresh(_) => {}
             }
         }
         self.unread = unread[at..].to_vec();
@@ -173,14 +176,26 @@ impl Drop for Session {
     }
 }
 
+/// A comparison of full tables can outlast the hold time, so a thread sends the KEEPALIVEs.
+fn keep_alive(mut stream: TcpStream, hold_time: u16) -> mpsc::Sender<()> {
+    let (sender, end) = mpsc::channel();
+    let interval = Duration::from_secs(hold_time.into()) / 3;
+    std::thread::spawn(move || {
+        while end.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
+            && stream.write_all(KEEPALIVE).is_ok()
+        {}
+    });
+    sender
+}
+
 fn malformed(why: Notification) -> anyhow::Error {
     anyhow::anyhow!("it has sent a malformed message: {why}")
 }
 
-fn apply(update: &Update, table: &mut Table) {
+pub(super) fn apply(update: &Update, table: &mut Table) {
     let withdrawn = update.withdrawn().map(|routes| (None, routes));
     let announced = update
-        .announced()
+        .received()
         .map(|(attrs, routes)| (Some(Arc::<[u8]>::from(attrs)), routes));
     for (attrs, routes) in withdrawn.chain(announced) {
         for (path_id, key, labels) in each(routes) {

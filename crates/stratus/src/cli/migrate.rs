@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bgp::{Families, Key};
 use clap::{Args, ValueEnum};
 use migrate::compare::{
-    self, Candidate, Comparison, Difference, Finding, MrtReader, Route, Session, Table,
+    self, Candidate, Compared, Comparison, Finding, MrtReader, Route, Session, Table,
 };
 use migrate::import::{self, Identity};
 use serde::{Deserialize, Serialize};
@@ -120,6 +119,7 @@ struct Report {
     in_flux: usize,
     explained: usize,
     findings: Vec<Finding>,
+    not_compared: BTreeSet<String>,
 }
 
 #[derive(Deserialize)]
@@ -127,16 +127,19 @@ struct Explanation {
     paths: Vec<Candidate>,
 }
 
-type Compared = (usize, BTreeMap<Key, Difference>);
-
 pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<()> {
-    let ((prefixes, differences), in_flux) = match (asked.with, &asked.mrt) {
+    let (compared, in_flux) = match (asked.with, &asked.mrt) {
         (Some(reflector), _) => by_peering(api, &asked, reflector).await?,
         (None, file) => (
             with_dump(api, file.as_deref().context("give --with or --mrt")?).await?,
             0,
         ),
     };
+    let Compared {
+        prefixes,
+        differences,
+        not_compared,
+    } = compared;
     let mut findings = Vec::new();
     for difference in differences.values().take(asked.limit) {
         let mut query = vec![("prefix", difference.key.to_string())];
@@ -153,6 +156,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
             in_flux,
             explained,
             findings,
+            not_compared,
         },
         text,
     )?;
@@ -163,10 +167,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
 async fn with_dump(api: &Connection, file: &Path) -> anyhow::Result<Compared> {
     let read = || compare::read_dump(std::fs::File::open(file)?);
     let theirs = read().with_context(|| format!("cannot read {}", file.display()))?;
-    let (mut comparison, mut reader) = (
-        Comparison::new(theirs, BTreeSet::new()),
-        MrtReader::default(),
-    );
+    let (mut comparison, mut reader) = (Comparison::new(theirs), MrtReader::default());
     let take = |bytes: &[u8]| reader.routes(bytes, |route| comparison.add(route));
     api.get("/v1/mrt").stream(take).await?;
     Ok(comparison.finish())
@@ -182,22 +183,17 @@ async fn by_peering(
     let summary: Summary = api.get("/v1/summary").fetch().await?;
     let trouble = || format!("cannot peer with {reflector}");
     let mut session = peer(asked, reflector, summary.asn).with_context(trouble)?;
-    let first = hold_against(api, asked.to, session.table(), session.families()).await?;
-    if first.1.is_empty() {
+    let first = hold_against(api, asked.to, session.table()).await?;
+    if first.differences.is_empty() {
         return Ok((first, 0));
     }
     session.catch_up().with_context(trouble)?;
-    let (prefixes, mut lasting) =
-        hold_against(api, asked.to, session.table(), session.families()).await?;
-    let either = lasting.len()
-        + first
-            .1
-            .keys()
-            .filter(|key| !lasting.contains_key(key))
-            .count();
-    lasting.retain(|key, _| first.1.contains_key(key));
+    let mut second = hold_against(api, asked.to, session.table()).await?;
+    let (first, lasting) = (first.differences, &mut second.differences);
+    let either = lasting.len() + first.keys().filter(|it| !lasting.contains_key(it)).count();
+    lasting.retain(|key, _| first.contains_key(key));
     let in_flux = either - lasting.len();
-    Ok(((prefixes, lasting), in_flux))
+    Ok((second, in_flux))
 }
 
 fn peer(asked: &Compare, reflector: IpAddr, asn: u32) -> anyhow::Result<Session> {
@@ -232,30 +228,17 @@ fn peer(asked: &Compare, reflector: IpAddr, asn: u32) -> anyhow::Result<Session>
 async fn hold_against(
     api: &Connection,
     to: Option<IpAddr>,
-    theirs: Table,
-    families: Families,
+    mut theirs: Table,
 ) -> anyhow::Result<Compared> {
     // A client is not sent its own paths, and our session is.
-    let mut own = BTreeSet::new();
-    if to.is_some() {
-        let note = |route: Route| {
-            own.extend(
-                route
-                    .prefix
-                    .parse::<Key>()
-                    .ok()
-                    .filter(|_| route.from == to),
-            )
-        };
-        api.get("/v1/routes").each(note).await?;
+    if let Some(client) = to {
+        let own = [("from", client.to_string()), ("all", true.to_string())];
+        let remove = |route: Route| theirs.remove_kin(&route);
+        api.get("/v1/routes").query(own)?.each(remove).await?;
     }
-    let mut comparison = Comparison::new(theirs, own);
+    let mut comparison = Comparison::new(theirs);
     let add = |route: Route| {
-        if route
-            .prefix
-            .parse::<Key>()
-            .is_ok_and(|key| families.contains(key.family()))
-        {
+        if route.from != to {
             comparison.add(route);
         }
     };
@@ -289,6 +272,12 @@ fn text(report: &Report) -> String {
     text += &format!(
         "The two agree on {} of {prefixes} prefixes.\n",
         prefixes - differing
+    );
+    text.extend(
+        report
+            .not_compared
+            .iter()
+            .map(|it| format!("Not compared: {it}.\n")),
     );
     if explained < differing {
         text +=

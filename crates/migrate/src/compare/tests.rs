@@ -1,0 +1,153 @@
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use bgp::{Attributes, Families, Family};
+
+use super::*;
+
+const PREFIX: &str = "8.0.0.0/8";
+
+/// The path that an UPDATE with this AS_PATH and these further attributes announces.
+fn path(as_path: &[u8], more: &[u8]) -> Stored {
+    let first = [
+        0x40,
+        1,
+        1,
+        0,
+        0x40,
+        3,
+        4,
+        9,
+        9,
+        9,
+        9,
+        0x40,
+        2,
+        as_path.len() as u8,
+    ];
+    let attrs = [&first, as_path, more].concat();
+    let len = attrs.len() as u8;
+    let update = [
+        &[0xff; 16][..],
+        &[0, 25 + len, 2, 0, 0, 0, len],
+        &attrs,
+        &[8, 8],
+    ]
+    .concat();
+    let dialect = bgp::Dialect {
+        four_byte_as: false,
+        ..Default::default()
+    };
+    let mut decoder = bgp::Decoder::default();
+    let Ok(bgp::Message::Update(update)) = decoder.decode(&update, &dialect) else {
+        panic!("it is malformed");
+    };
+    let mut table = Table::default();
+    session::apply(update, &mut table);
+    table.paths.pop_first().unwrap().1.remove(0)
+}
+
+fn table(paths: &[Stored]) -> Table {
+    Table {
+        paths: [(PREFIX.parse().unwrap(), paths.to_vec())].into(),
+        families: Families::only(Family::Ipv4),
+        dump: None,
+    }
+}
+
+fn route(prefix: &str, path: &Stored) -> Route {
+    Route::of(&prefix.parse().unwrap(), path).unwrap()
+}
+
+fn compared(theirs: Table, ours: impl IntoIterator<Item = Route>) -> Compared {
+    let mut comparison = Comparison::new(theirs);
+    ours.into_iter().for_each(|it| comparison.add(it));
+    comparison.finish()
+}
+
+fn agree(theirs: Stored, ours: Stored) -> bool {
+    compared(table(&[theirs]), [route(PREFIX, &ours)])
+        .differences
+        .is_empty()
+}
+
+#[test]
+fn only_a_clients_own_paths_are_left_out_and_not_its_prefixes() {
+    let [own, other] = [1, 2].map(|id| path(&[], &[0x80, 9, 4, 1, 1, 1, id]));
+    for (paths, differing) in [(vec![own.clone()], 0), (vec![own.clone(), other], 1)] {
+        let mut theirs = table(&paths);
+        theirs.remove_kin(&route(PREFIX, &own));
+        assert_eq!(compared(theirs, []).differences.len(), differing);
+    }
+}
+
+#[test]
+fn attributes_that_stratus_drops_and_the_cluster_list_are_compared() {
+    let aigp = [0x80, 26, 11, 1, 0, 11, 0, 0, 0, 0, 0, 0, 0, 7];
+    assert!(!agree(path(&[], &aigp), path(&[], &[])));
+    let [one, other] = [1, 2].map(|id| path(&[], &[0x80, 10, 4, 1, 1, 1, id]));
+    assert!(!agree(one, other));
+}
+
+#[test]
+fn an_as_set_has_no_order() {
+    let set = |a, b| path(&[1, 2, 0, a, 0, b], &[]);
+    assert!(agree(set(9, 8), set(8, 9)) && !agree(set(9, 8), set(7, 9)));
+}
+
+#[test]
+fn what_a_dump_says_nothing_of_is_named_and_not_compared() {
+    let plain = path(&[], &[]);
+    let mut attrs = Attributes::parse(&plain.attrs).unwrap();
+    attrs.extended_communities = vec![2 << 48];
+    let tagged = Stored {
+        attrs: attrs.to_bytes().into(),
+        ..plain.clone()
+    };
+    let ours = [route(PREFIX, &tagged), route("2a00::/32", &plain)];
+    let found = compared(
+        Table {
+            dump: Some(false),
+            ..table(&[plain])
+        },
+        ours,
+    );
+    assert_eq!((found.prefixes, found.differences.len()), (1, 0));
+    let named = Vec::from_iter(found.not_compared).join("; ");
+    assert!(
+        named.contains("extended communities") && named.contains("ipv6"),
+        "{named}"
+    );
+}
+
+#[test]
+fn keepalives_go_on_while_the_session_is_not_read() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut reflector, _) = listener.accept().unwrap();
+    let open = bgp::Open {
+        asn: 65000,
+        hold_time: 3,
+        router_id: [1; 4].into(),
+        capabilities: bgp::Capabilities::usual(Families::only(Family::Ipv4)),
+    };
+    let end_of_rib = [&[0xff; 16][..], &[0, 23, 2, 0, 0, 0, 0]].concat();
+    reflector
+        .write_all(&[open.encode(), end_of_rib].concat())
+        .unwrap();
+    let patience = Duration::from_secs(20);
+    let client = Client {
+        asn: 65000,
+        router_id: [2; 4].into(),
+        add_path: false,
+        patience,
+    };
+    let _session = Session::open(stream, &client).unwrap();
+    reflector.set_read_timeout(Some(patience)).unwrap();
+    let (mut heard, mut byte) = (Vec::new(), [0]);
+    while !heard.ends_with(&bgp::KEEPALIVE.repeat(2)) {
+        reflector.read_exact(&mut byte).unwrap();
+        heard.extend(byte);
+    }
+}
