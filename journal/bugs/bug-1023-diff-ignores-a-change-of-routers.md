@@ -11,3 +11,5 @@
 **The tests.** `other_igp_routers_cannot_be_tried`, in the API's tests of the loss guard, fails without the fix. The case is `diff_ignores_a_change_of_routers.py`.
 
 **The cost.** Any change of `routers` needs `--allow-loss`, even that of a backup.
+
+**A wrong guess.** The first fix, and its test, covered only the first `routers`. For a change from one router to another no preview ran at all, which the case showed.

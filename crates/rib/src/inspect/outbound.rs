@@ -78,7 +78,13 @@ impl Outbound {
         let dialect = Dialect {
             families: group.families,
             four_byte_as: true,
-            add_path_out: (group.add_path.send).map_or(bgp::Families::NONE, |_| group.families),
+            add_path_out: (group.add_path.send)
+                .map_or(bgp::Families::NONE, |_| group.add_path.families),
+            max_message: if group.extended_messages {
+                bgp::MAX_EXTENDED_MESSAGE
+            } else {
+                bgp::MAX_MESSAGE
+            },
             extended_next_hop: group.families,
             external: group.role == Role::Ebgp,
             takes_stale: group

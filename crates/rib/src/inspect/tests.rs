@@ -420,3 +420,13 @@ fn a_filter_ends_with_rt_constrain() {
     let counts = vpn_counts(keys, [2, 2]);
     assert_eq!((counts.before, counts.gained), (0, 1));
 }
+
+#[test]
+fn a_usual_router_has_add_path_only_in_the_families_that_its_group_offers() {
+    let text = "router = { asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }
+        group.all = { role = 'client', add_path = { send = 2, families = ['ipv6'] } }
+        peer = [{ address = '10.0.0.1', group = 'all' }]";
+    let config = Config::parse(text).unwrap();
+    let rules = Outbound::usual(&config, &config.peer([10, 0, 0, 1].into()).unwrap().group);
+    assert_eq!(bgp::Family::UNICAST.map(|it| rules.takes(it).1), [1, 2]);
+}

@@ -135,17 +135,13 @@ impl Preview {
         let validates_anew = |(was, is): (&Group, &Group)| {
             is.import.validates() && was.import.fingerprint() != is.import.fingerprint()
         };
-        let has_new_root = |is: &Location| {
-            let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
-            !is.routers.is_empty() && !old.locations.iter().any(is_same)
-        };
         let has_roas = old.rpki.is_some() && facts.roa_state() == RoaState::Loaded;
         if !has_roas && Config::groups_across(old, new).any(validates_anew) {
             Some(
                 "a changed import policy matches on `rpki`, and the cluster has no ROAs; apply [rpki] \
                  first, and wait until `stratus show rpki` counts some",
             )
-        } else if new.locations.iter().any(has_new_root) {
+        } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
         } else {
             None
@@ -280,7 +276,15 @@ impl Batch {
 fn may_change_table(old: &Config, new: &Config) -> bool {
     let differs = |(was, is): (&Group, &Group)| (was.role, was.families) != (is.role, is.families);
     old.import_fingerprint() != new.import_fingerprint()
+        || has_other_routers(old, new)
         || Config::groups_across(old, new).any(differs)
         || old.peers().any(|(range, _)| new.entry_for(range).is_none())
         || (new.router.disabled_peers.keys()).any(|&peer| old.peer(peer).is_some())
+}
+
+fn has_other_routers(old: &Config, new: &Config) -> bool {
+    new.locations.iter().any(|is| {
+        let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
+        !is.routers.is_empty() && !old.locations.iter().any(is_same)
+    })
 }

@@ -149,7 +149,7 @@ pub(super) fn describe(
     address: IpAddr,
     info: Option<PeerInfo>,
 ) -> Result<Peer, Failure> {
-    let (slot, configured) = (slot(map, address)?, config.peer(address));
+    let (slot, configured) = (slot(map, address)?, config.entry_for(address.into()));
     let state = match info.as_ref().map(|info| &info.session) {
         _ if config.router.disabled_peers.contains_key(&address) => "disabled",
         _ if map.quarantine.holds_peer(address) => "quarantined",

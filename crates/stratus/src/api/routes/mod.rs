@@ -85,7 +85,9 @@ pub(super) fn parse(text: &str) -> Result<(Key, Match), Failure> {
     let address = host(128)
         .or_else(|| host(32))
         .map(|key| (key, Match::Longest));
-    let either = address.map_or_else(|| text.parse().map(|key| (key, Match::Exact)), Ok);
+    // A membership is a whole key without a length, and another with one.
+    let either =
+        (text.parse().map(|key| (key, Match::Exact))).or_else(|error| address.ok_or(error));
     either.map_err(|error: bgp::BadKey| Failure::invalid(error.to_string()))
 }
 
@@ -183,6 +185,22 @@ pub(super) fn streamed(
     pieces: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static,
 ) -> Response {
     ([(CONTENT_TYPE, kind)], Body::from_stream(pieces)).into_response()
+}
+
+#[test]
+fn a_whole_key_asks_for_itself_and_an_address_for_its_longest_match() {
+    for text in ["rt-constrain:as=65000,target=rt:65000:1", "10.0.0.0/8"] {
+        assert!(matches!(parse(text), Ok((key, Match::Exact)) if key.to_string() == text));
+    }
+    for text in [
+        "10.0.0.1",
+        "2001:db8::1",
+        "65000:1:10.0.0.1",
+        "ipv4-labelled:10.0.0.1",
+        "evpn:prefix,rd=1:2,tag=0,prefix=10.0.0.1",
+    ] {
+        assert!(matches!(parse(text), Ok((_, Match::Longest))), "{text}");
+    }
 }
 
 #[test]

@@ -113,6 +113,9 @@ async fn other_igp_routers_cannot_be_tried() {
         "[igp]\nrouters = ['10.255.0.1']\n[policy.in]",
     );
     assert_refused(&mut bench, edit, "`routers`").await;
+    let allowed = json!({"allow_loss_percent": 100});
+    assert_eq!(refusal(&mut bench, edit, allowed).await, "");
+    assert_refused(&mut bench, ("10.255.0.1", "10.255.0.2"), "`routers`").await;
 }
 
 #[tokio::test(start_paused = true)]

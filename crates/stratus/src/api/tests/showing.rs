@@ -233,3 +233,16 @@ async fn answers_are_whole_with_one_node_and_after_a_drain_or_a_death() {
     bench.kill(bench.copies()[0]);
     check(&mut bench).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disabled_peer_keeps_its_group() {
+    let bench = with_routes(1).await;
+    let (api, status) = (bench.api(0), bench.status(0));
+    let text = (status.settings.text).replace("asn =", "disabled_peers = ['192.0.2.7'], asn =");
+    let config = config::Config::parse(&text).unwrap();
+    let peer = peers::describe(&api, &status.map.unwrap(), &config, PEER, None).unwrap();
+    assert_eq!(
+        (&*peer.state, peer.group.as_deref()),
+        ("disabled", Some("g"))
+    );
+}
