@@ -51,6 +51,8 @@ pub struct Session {
     /// `None` if a packet is due at once, because it has news.
     sent: Option<(Instant, f32)>,
     has_failed: bool,
+    /// Since its last packet, the other end has said AdminDown in one that may be forged.
+    may_be_shut_down: bool,
     rng: SmallRng,
 }
 
@@ -88,6 +90,7 @@ impl Session {
             owes_final: false,
             sent: None,
             has_failed: false,
+            may_be_shut_down: false,
             rng,
         }
     }
@@ -117,9 +120,12 @@ impl Session {
     pub fn handle_packet(&mut self, packet: Packet, now: Instant) {
         // A session that may be dropped for its failure must not bring the other end up again first.
         if self.has_failed || !self.believes(&packet) {
+            self.may_be_shut_down |= packet.state == State::AdminDown
+                && packet.your_discriminator == 0
+                && (self.heard).is_some_and(|it| it.0.my_discriminator == packet.my_discriminator);
             return;
         }
-        self.heard = Some((packet, now));
+        (self.heard, self.may_be_shut_down) = (Some((packet, now)), false);
         self.is_polling &= !packet.is_final;
         self.owes_final |= packet.is_poll;
         match (self.state, packet.state) {
@@ -181,6 +187,15 @@ impl Session {
             self.expire();
         }
         self.poll_packet(now)
+    }
+
+    /// Like [`Self::expire`], but silence after an unproven AdminDown is no failure (RFC 5882 section 3.2).
+    /// A forger can so leave a dead peer to the caller's other timers, but cannot end a live one's session.
+    pub fn expire_leniently(&mut self) {
+        if self.may_be_shut_down {
+            self.enter(State::Down, Diagnostic::NEIGHBOUR_DOWN);
+        }
+        self.expire();
     }
 
     /// Gives the other end up for its silence.

@@ -39,10 +39,31 @@ impl BfdPacket {
     }
 }
 
-/// Any packet in this IP version that a peer sent us between these times has been given to its session.
+/// The packets that an ingress node vouches for together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    pub(crate) is_ipv6: bool,
+    /// Only from the segment on, so that no fault of a gateway counts.
+    pub(crate) is_on_link: bool,
+}
+
+impl Scope {
+    pub(crate) fn all() -> [Scope; 4] {
+        std::array::from_fn(|n| Scope {
+            is_ipv6: n % 2 == 1,
+            is_on_link: n >= 2,
+        })
+    }
+
+    pub(crate) fn index(self) -> usize {
+        usize::from(self.is_ipv6) + 2 * usize::from(self.is_on_link)
+    }
+}
+
+/// Any packet in this scope that a peer sent us between these times has been given to its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Listening {
-    pub(crate) is_ipv6: bool,
+    pub(crate) scope: Scope,
     pub(crate) since: Instant,
     pub(crate) until: Instant,
 }
@@ -76,4 +97,7 @@ pub struct BfdInfo {
     pub detection_ms: Option<u64>,
     /// The silence after which it gives us up.
     pub peer_detection_ms: Option<u64>,
+    /// The peer has been silent for longer than `detection_ms`, but the fault may be ours, so it is not given up.
+    #[serde(default)]
+    pub suspended: bool,
 }

@@ -59,7 +59,7 @@ pub(crate) enum Outbound {
     /// A BFD packet. With a number, which counts through the standbys, one of those sends it.
     Bfd(crate::peer_bfd::BfdPacket, Option<usize>),
     /// Word to steering that some peer's BFD packet has not come.
-    BfdOverdue { is_ipv6: bool },
+    BfdOverdue(crate::peer_bfd::Scope),
 }
 
 impl Outbound {

@@ -88,8 +88,8 @@ impl Outlet {
             Outbound::Bfd(it, _) => {
                 port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, frames, now)
             }
-            Outbound::BfdOverdue { is_ipv6 } if bus.has_room(Address::Steering) => {
-                bus.tell_steering(ToSteering::BfdOverdue { is_ipv6 })
+            Outbound::BfdOverdue(scope) if bus.has_room(Address::Steering) => {
+                bus.tell_steering(ToSteering::BfdOverdue(scope))
             }
             Outbound::Wake {
                 local,
@@ -107,7 +107,7 @@ impl Outlet {
                 bus.tell_steering(ToSteering::Answered(peer))
             }
             Outbound::Wake { .. }
-            | Outbound::BfdOverdue { .. }
+            | Outbound::BfdOverdue(_)
             | Outbound::TooBig(_)
             | Outbound::Stalled(_)
             | Outbound::Silent(..)

@@ -397,7 +397,15 @@ fn bfd(bfd: &node::BfdInfo) -> Vec<String> {
         .map(|(ours, theirs)| {
             format!(", {hops}; we wait {ours} ms for the peer, and it waits {theirs} ms for us")
         });
-    row!["BFD", bfd.state.clone() + &times.unwrap_or_default()]
+    let doubt = if bfd.suspended {
+        "; the peer is silent, but detection is suspended, as the fault may be ours"
+    } else {
+        ""
+    };
+    row![
+        "BFD",
+        bfd.state.clone() + &times.unwrap_or_default() + doubt
+    ]
 }
 
 fn restart(session: &SessionInfo) -> impl Iterator<Item = Vec<String>> {

@@ -13,9 +13,6 @@ use crate::peer_bfd::{self, BfdInfo, BfdPacket, Listening};
 use crate::segments::Outbound;
 use crate::sessions::journal::{BfdUp, Parting, Record};
 
-/// The peer's BFD may still be up from its last BGP session, and our Down would end the new one. So we listen first.
-const FIRST_SILENCE: Duration = Duration::from_secs(1);
-
 pub(super) struct Liveness {
     machine: bfd::Session,
     settings: config::Bfd,
@@ -23,7 +20,11 @@ pub(super) struct Liveness {
     is_multihop: bool,
     /// That of the peer's last packet.
     ttl: u8,
+    /// The peer's BFD may still be up from its last BGP session, and our Down would end the new one.
+    /// So we listen first, for as long as that can last without a packet of ours.
     silent_until: Option<Instant>,
+    /// Its detection time was over at the last tick.
+    is_expired: bool,
     /// Counts the packets that may leave by a standby.
     turn: usize,
     recorded: Option<BfdUp>,
@@ -33,18 +34,7 @@ pub(super) struct Liveness {
 
 impl Liveness {
     fn new(settings: config::Bfd, discriminator: u32, up: Option<BfdUp>, now: Instant) -> Liveness {
-        let config::Bfd {
-            transmit,
-            receive,
-            multiplier,
-            ..
-        } = settings;
-        let timers = bfd::Timers {
-            transmit,
-            receive,
-            multiplier,
-        };
-        let mut machine = bfd::Session::named(timers, discriminator);
+        let mut machine = bfd::Session::named(timers(settings), discriminator);
         if let Some(theirs) = up.and_then(|it| Packet::parse(&it.theirs.bytes)) {
             machine.resume(theirs, now);
         }
@@ -54,11 +44,18 @@ impl Liveness {
             discriminator,
             is_multihop: up.is_some_and(|it| it.theirs.is_multihop),
             ttl: up.map_or(u8::MAX, |it| it.theirs.ttl),
-            silent_until: up.is_none().then(|| now + FIRST_SILENCE),
+            silent_until: up
+                .is_none()
+                .then(|| now + settings.transmit * settings.multiplier.into()),
+            is_expired: false,
             turn: 0,
             recorded: up,
             failure: None,
         }
+    }
+
+    fn peer_detection_time(&self) -> Duration {
+        self.machine.transmit_interval() * self.settings.multiplier.into()
     }
 
     fn is_up(&self) -> bool {
@@ -121,6 +118,38 @@ impl Liveness {
     }
 }
 
+/// The answer to a peer whose BFD is up with no session of ours. That would expire, and end the peer's next BGP session.
+///
+/// It keeps the peer up and gives it our present discriminator, which may change at any time (RFC 5880 section 6.3).
+/// Nothing is believed until the peer repeats that. Without `settings` it says AdminDown (RFC 5882 section 3.2).
+pub(crate) fn answer_left_up(
+    arrived: BfdPacket,
+    settings: Option<config::Bfd>,
+    key: u64,
+    now: Instant,
+) -> Option<Outbound> {
+    let theirs = Packet::parse(&arrived.bytes)?;
+    let timers = settings.map_or(
+        bfd::Timers::symmetric(theirs.desired_min_tx, theirs.multiplier),
+        timers,
+    );
+    let mut machine = bfd::Session::named(timers, peer_bfd::discriminator(key, arrived.peer));
+    machine.resume(theirs, now);
+    let bytes = match settings {
+        Some(_) => machine.poll_packet(now)?.encode(),
+        None => machine.shut_down().encode(),
+    };
+    Some(Outbound::Bfd(BfdPacket { bytes, ..arrived }, None))
+}
+
+fn timers(settings: config::Bfd) -> bfd::Timers {
+    bfd::Timers {
+        transmit: settings.transmit,
+        receive: settings.receive,
+        multiplier: settings.multiplier,
+    }
+}
+
 impl Replica {
     /// The least silence of ours after which the peer's BFD goes down.
     pub(crate) fn bfd_patience(&self) -> Option<Duration> {
@@ -134,6 +163,17 @@ impl Replica {
 }
 
 impl Session {
+    pub(crate) fn has_bfd(&self) -> bool {
+        self.fsm.is_routing() && (self.bfd.is_some() || self.replica.bfd.is_some())
+    }
+
+    /// Whether the peer has been silent for longer than it would wait for us.
+    pub(crate) fn is_long_silent(&self, now: Instant) -> bool {
+        self.bfd.as_ref().is_some_and(|bfd| {
+            (bfd.rhythm()).is_some_and(|(heard, _)| now >= heard + bfd.peer_detection_time())
+        })
+    }
+
     /// Call it at every tick. Returns whether the peer's packet is overdue.
     #[inline]
     pub(crate) fn run_bfd(&mut self, key: u64, out: &mut Vec<Outbound>, now: Instant) -> bool {
@@ -162,13 +202,12 @@ impl Session {
         let is_overdue = bfd
             .rhythm()
             .is_some_and(|(at, interval)| now > at + interval);
-        if let Some(((heard, _), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
-            && end <= now
-        {
+        bfd.is_expired = wanted.is_some() && bfd.machine.expires_at().is_some_and(|at| at <= now);
+        if let Some((heard, _)) = bfd.rhythm().filter(|_| bfd.is_expired) {
             self.note_silence(now - heard, now);
         }
         self.follow_bfd(out, now);
-        is_overdue
+        is_overdue && wanted.is_some()
     }
 
     pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, out: &mut Vec<Outbound>, now: Instant) {
@@ -195,14 +234,16 @@ impl Session {
         out: &mut Vec<Outbound>,
         now: Instant,
     ) {
-        if self.address().is_ipv6() == listening.is_ipv6
+        if self.address().is_ipv6() == listening.scope.is_ipv6
+            // Our Down would end the session at the peer.
+&& self.peer.as_ref().is_some_and(|it| it.group.bfd.is_some())
             && let Some(bfd) = &mut self.bfd
             && let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
             // Nobody is asked until a packet is overdue, so the first intervals cannot be vouched for.
             && let least = (end - heard).saturating_sub(2 * interval).max(interval)
             && listening.until >= end.max(listening.since + least)
         {
-            bfd.machine.expire();
+            bfd.machine.expire_leniently();
             self.follow_bfd(out, now);
         }
     }
@@ -263,9 +304,8 @@ impl Session {
     }
 
     pub(crate) fn bfd_info(&self) -> Option<BfdInfo> {
-        let Liveness {
+        let bfd @ Liveness {
             machine,
-            settings,
             is_multihop,
             ..
         } = self.bfd.as_deref()?;
@@ -279,8 +319,8 @@ impl Session {
             state: state.to_owned(),
             multihop: heard.map(|_| *is_multihop),
             detection_ms: (heard.zip(machine.expires_at())).map(|((_, at), end)| millis(end - at)),
-            peer_detection_ms: heard
-                .map(|_| millis(machine.transmit_interval() * settings.multiplier.into())),
+            peer_detection_ms: heard.map(|_| millis(bfd.peer_detection_time())),
+            suspended: bfd.is_expired,
         })
     }
 }

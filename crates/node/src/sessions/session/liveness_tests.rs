@@ -100,7 +100,7 @@ impl Ends {
         let since = self.now;
         self.run(time);
         let listening = Listening {
-            is_ipv6: false,
+            scope: crate::peer_bfd::Scope::all()[0],
             since,
             until: self.now,
         };
@@ -178,4 +178,49 @@ fn a_failure_keeps_the_routes_only_of_a_graceful_peer_whose_bfd_dies_with_its_co
             (are_kept, !are_kept)
         );
     }
+}
+
+/// Bug 942.
+#[test]
+fn once_bfd_is_switched_off_the_router_is_not_told_of_its_silence_either() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false);
+    ends.config = config("bfd.enabled = false");
+    let mut ends = ends.moved(|_| {});
+    ends.is_heard = false;
+    ends.listen_for(SECOND);
+    assert_eq!(ends.owner.bfd_info().unwrap().state, "up");
+}
+
+/// Bug 943.
+#[test]
+fn a_router_that_may_still_be_up_is_not_told_down_before_it_is_heard() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.bfd = None);
+    ends.is_heard = false;
+    ends.run(2 * SECOND);
+    ends.is_heard = true;
+    ends.run(20 * SECOND);
+    assert!(ends.router_has_stayed_up());
+}
+
+/// Bug 945.
+#[test]
+fn silence_after_an_admin_down_that_proves_nothing_ends_no_session() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.bfd = None);
+    ends.router = bfd::Session::named(bfd::Timers::symmetric(2 * TICK, 3), 1);
+    let (peer, bytes) = (
+        ends.owner.address(),
+        ends.router.clone().shut_down().encode(),
+    );
+    ends.run(3 * SECOND);
+    let packet = BfdPacket {
+        peer,
+        is_multihop: true,
+        ttl: u8::MAX,
+        bytes,
+    };
+    ends.owner.handle_bfd(packet, &mut Vec::new(), ends.now);
+    assert_eq!(ends.owner.bfd_info().unwrap().state, "up");
+    ends.is_heard = false;
+    ends.listen_for(SECOND);
+    assert!(ends.owner.fsm.established().is_some());
 }

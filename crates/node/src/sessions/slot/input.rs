@@ -138,6 +138,9 @@ impl Slots {
             return;
         }
         let peer = inbound.peer();
+        if matches!(&inbound, Inbound::Tcp(it) if it.segment.flags.contains(tcp::Flags::SYN)) {
+            self.keep_bfd_up(peer, now);
+        }
         let Some(owner) = self.owned.get_mut(slot_of(peer)) else {
             if self.view.config.peer(peer).is_none() {
                 self.refusals.count(Refusal::Stranger, peer, now);

@@ -1,18 +1,29 @@
 //! Brings BFD's packets, ticks and findings to a group's sessions.
 
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::slot_of;
 
 use super::Slots;
-use crate::peer_bfd::{BfdPacket, Listening};
+use crate::peer_bfd::{BfdPacket, Listening, Scope, discriminator};
 use crate::segments::Outbound;
-use crate::sessions::session::Session;
+use crate::sessions::session::{Session, answer_left_up};
+
+/// Of a peer that has no connection, the last packet is kept for so long.
+const LEFT_UP_TIME: Duration = Duration::from_secs(5);
+const MOST_LEFT_UP: usize = 1 << 14;
+
+/// Whether the peer's packets reach us whatever becomes of the gateways.
+fn is_on_link(config: &config::Config, peer: IpAddr) -> bool {
+    config.steering.on_link.iter().any(|it| it.contains(&peer))
+        && !config.nodes.iter().any(|it| it.gateways.contains(&peer))
+}
 
 impl Slots {
     pub(super) fn run_bfd(&mut self, now: Instant) {
         self.overdue_bfd.clear();
+        (self.bfd_left_up).retain(|_, (_, at)| now < *at + LEFT_UP_TIME);
         let key = self.view.map.bfd_key;
         for session in self
             .owned
@@ -20,24 +31,68 @@ impl Slots {
             .flat_map(|it| it.sessions.awake_mut())
         {
             if session.run_bfd(key, &mut self.output.packets, now) {
-                self.overdue_bfd.push(session.address());
+                let peer = session.address();
+                // A gateway excuses no longer a silence than the peer would bear from us.
+                let is_on_link = is_on_link(&self.view.config, peer) || session.is_long_silent(now);
+                self.overdue_bfd.push((
+                    peer,
+                    Scope {
+                        is_ipv6: peer.is_ipv6(),
+                        is_on_link,
+                    },
+                ));
             }
             self.output.take_events(session);
         }
-        for is_ipv6 in [false, true] {
-            if self.overdue_bfd.iter().any(|it| it.is_ipv6() == is_ipv6) {
-                self.output.packets.push(Outbound::BfdOverdue { is_ipv6 });
+        for scope in Scope::all() {
+            if self.overdue_bfd.iter().any(|it| it.1 == scope) {
+                self.output.packets.push(Outbound::BfdOverdue(scope));
             }
         }
     }
 
-    pub(crate) fn handle_bfd(&mut self, packet: BfdPacket, now: Instant) {
-        self.with_bfd(packet.peer, |it, out| it.handle_bfd(packet, out, now));
+    pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, now: Instant) {
+        let (peer, key) = (arrived.peer, self.view.map.bfd_key);
+        let (Some(packet), Some(owner)) = (
+            bfd::Packet::parse(&arrived.bytes),
+            self.owned.get_mut(slot_of(peer)),
+        ) else {
+            return;
+        };
+        let has = |is_such: fn(&Session) -> bool| owner.sessions.find(peer, is_such).is_some();
+        if [0, discriminator(key, peer)].contains(&packet.your_discriminator)
+            && has(Session::has_bfd)
+        {
+            self.with_bfd(peer, |it, out| it.handle_bfd(arrived, out, now));
+        } else if packet.state == bfd::State::Up {
+            let settings = self.view.config.peer(peer).and_then(|it| it.group.bfd);
+            // Until the peer connects, its BFD may be all that tells it of the end of its last session.
+            if settings.is_none() || has(|it| it.fsm.peering().is_some()) {
+                (self.output.packets).extend(answer_left_up(arrived, settings, key, now));
+            } else if self.bfd_left_up.len() < MOST_LEFT_UP {
+                self.bfd_left_up.insert(peer, (arrived, now));
+            }
+        }
+    }
+
+    /// A connection with this peer is being opened. Its BFD may be about to expire, so it is answered ahead of our OPEN.
+    pub(super) fn keep_bfd_up(&mut self, peer: IpAddr, now: Instant) {
+        if let Some((last, _)) = self.bfd_left_up.remove(&peer) {
+            let settings = self.view.config.peer(peer).and_then(|it| it.group.bfd);
+            (self.output.packets).extend(answer_left_up(
+                last,
+                settings,
+                self.view.map.bfd_key,
+                now,
+            ));
+        }
     }
 
     pub(crate) fn handle_listening(&mut self, listening: Listening, now: Instant) {
-        for peer in self.overdue_bfd.clone() {
-            self.with_bfd(peer, |it, out| it.handle_listening(listening, out, now));
+        for (peer, scope) in self.overdue_bfd.clone() {
+            if scope == listening.scope {
+                self.with_bfd(peer, |it, out| it.handle_listening(listening, out, now));
+            }
         }
     }
 

@@ -12,6 +12,8 @@ use crate::view::View;
 
 /// For each peer. No honest one sends more than two, unless they have waited for this thread.
 const MOST_PER_TICK: u8 = 4;
+/// Of all peers together that have no connection.
+const MOST_UNCONNECTED_PER_TICK: usize = 256;
 /// Far fewer than fill the kernel's queue.
 const FLOOD_PER_TICK: usize = 256;
 const AFTER_FLOOD: Duration = Duration::from_secs(1);
@@ -23,7 +25,8 @@ const MARK_AT: usize = 8;
 #[derive(Default)]
 pub(super) struct Gate {
     /// In this tick. Packets without our discriminator can be forged, and so are counted apart.
-    passed: BTreeMap<(IpAddr, bool), u8>,
+    passed: BTreeMap<(IpAddr, [bool; 2]), u8>,
+    unconnected: usize,
     /// Those that were dropped, and had shared the kernel's queue with the packets of sessions that are up.
     dropped: usize,
     flooded_until: Option<Instant>,
@@ -68,13 +71,26 @@ impl Gate {
             bfd::MULTIHOP_PORT => view.config.peer(peer)?.group.accepts_ttl(udp.ttl),
             _ => false,
         };
-        let named = bfd::Packet::parse(udp.body)?.your_discriminator;
+        let packet = bfd::Packet::parse(udp.body)?;
+        let named = packet.your_discriminator;
+        let is_ours = named == discriminator(view.map.bfd_key, peer);
+        let is_connected = directory.is_connected(peer);
+        // The peer's BFD may have outlived its BGP session, or our last generation.
+        let may_be_left_up = || {
+            packet.state == bfd::State::Up
+                && (is_connected || self.unconnected < MOST_UNCONNECTED_PER_TICK)
+                && (view.config.peer(peer)).is_some_and(|it| is_ours || it.group.bfd.is_some())
+        };
         let is_valid = is_near
             && view.config.router.addresses.contains(&udp.dst)
-            && directory.is_connected(peer)
-            && (named == 0 || named == discriminator(view.map.bfd_key, peer))
+            && (is_connected && (named == 0 || is_ours) || may_be_left_up())
             && udp.is_intact();
-        let count = is_valid.then(|| self.passed.entry((peer, named == 0)).or_default())?;
+        let count = is_valid.then(|| {
+            self.passed
+                .entry((peer, [named == 0, is_ours]))
+                .or_default()
+        })?;
+        self.unconnected += usize::from(!is_connected && *count < MOST_PER_TICK);
         *count = count.saturating_add(1);
         let bytes = *udp.body.first_chunk().filter(|_| *count <= MOST_PER_TICK)?;
         Some(BfdPacket {

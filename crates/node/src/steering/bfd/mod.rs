@@ -21,11 +21,11 @@ use super::relay::Relayed;
 use super::{Steering, is_routed};
 use crate::bus::Bus;
 use crate::bus::messages::ToSessions;
-use crate::peer_bfd::{BfdPacket, Listening};
+use crate::peer_bfd::{BfdPacket, Listening, Scope};
 use crate::view::View;
 use gate::Gate;
 use roll_call::RollCall;
-use self_test::{PROBES_PER_WAY, SelfTest};
+use self_test::{Burst, SelfTest};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum BfdMessage {
@@ -34,15 +34,15 @@ pub(crate) enum BfdMessage {
     /// From the owner to a standby.
     ToPeer(BfdPacket),
     /// A roll call's question and its answer.
-    Ask { is_ipv6: bool, number: u64 },
+    Ask { scope: Scope, number: u64 },
     Answer {
-        is_ipv6: bool,
+        scope: Scope,
         number: u64,
         /// How many packets have been passed on to the asker. A full link drops some.
         passed_on: u64,
     },
-    /// From an ingress node to another: send me probes with this body at this address.
-    Knock(IpAddr, Vec<u8>),
+    /// From an ingress node to another: send me these probes at this address.
+    Knock(IpAddr, Burst),
 }
 
 pub(super) struct PeerBfd {
@@ -50,9 +50,9 @@ pub(super) struct PeerBfd {
     /// How many of peers' packets each node has been sent, and has sent.
     sent: BTreeMap<NodeId, u64>,
     received: BTreeMap<NodeId, u64>,
-    /// By IP version.
-    roll_calls: [RollCall; 2],
-    self_tests: [SelfTest; 2],
+    /// By scope.
+    roll_calls: [RollCall; 4],
+    self_tests: [SelfTest; 4],
 }
 
 impl PeerBfd {
@@ -62,7 +62,7 @@ impl PeerBfd {
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
             roll_calls: Default::default(),
-            self_tests: [0, 1].map(|ip| SelfTest::new(seed, ip)),
+            self_tests: Scope::all().map(|it| SelfTest::new(seed, it.index() as u64)),
         }
     }
 
@@ -71,9 +71,9 @@ impl PeerBfd {
     }
 
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
-        for (ip, roll_call) in self.roll_calls.iter_mut().enumerate() {
+        for (roll_call, scope) in self.roll_calls.iter_mut().zip(Scope::all()) {
             let doors = view.config.doors().into_iter().zip(&view.map.doors);
-            let holders = doors.filter(|(door, _)| usize::from(door.is_ipv6()) == ip);
+            let holders = doors.filter(|(door, _)| door.is_ipv6() == scope.is_ipv6);
             let ingress = match is_routed(view) {
                 // A node with a fault announces on in an IP version that it takes for sound. The others come
                 // twice, so that a change of role counts as a move.
@@ -95,8 +95,8 @@ impl PeerBfd {
     }
 }
 
-/// The node that sends this one's test probes. From another rack they come the way that peers' packets do.
-fn knocker(view: &View) -> Option<NodeId> {
+/// The nodes that can send this one's test probes, the best first. From another rack they come the way that peers' packets do.
+fn senders(view: &View) -> Vec<NodeId> {
     let nodes = &view.map.settings.nodes;
     let zone = |id| {
         nodes
@@ -108,13 +108,14 @@ fn knocker(view: &View) -> Option<NodeId> {
         .map
         .in_service()
         .filter(|&it| it != view.me && view.map.role(it) < Role::NoSessions);
-    others.min_by_key(|&it| {
-        (
-            view.map.role(it),
-            (zone(it) == zone(view.me)) == is_routed(view),
-            it < view.me,
-        )
-    })
+    let is_misplaced = |it| (zone(it) == zone(view.me)) == is_routed(view);
+    let mut all = Vec::from_iter(others);
+    all.sort_by_cached_key(|&it| (view.map.role(it), is_misplaced(it), it < view.me));
+    // Probes from this rack say nothing about losses in the fabric.
+    if is_routed(view) && all.first().is_some_and(|&it| !is_misplaced(it)) {
+        all.retain(|&it| !is_misplaced(it));
+    }
+    all
 }
 
 impl Steering {
@@ -128,13 +129,13 @@ impl Steering {
                 *self.bfd.sent.entry(owner).or_default() += 1;
                 self.tell(owner, Relayed::Bfd(BfdMessage::FromPeer(packet)), bus, now);
             }
-        } else if let Some(ip) = self
+        } else if let Some(at) = self
             .bfd
             .self_tests
             .iter_mut()
             .position(|it| it.handle_probe(udp.body))
         {
-            self.run_self_test(ip, bus, now);
+            self.run_self_test(Scope::all()[at], bus, now);
         } else if self.prober.handle_probe(udp.body) {
             self.lease = Default::default();
         }
@@ -159,12 +160,12 @@ impl Steering {
             BfdMessage::ToPeer(it) => {
                 door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
             }
-            BfdMessage::Ask { is_ipv6, number } => {
-                self.bfd.self_tests[usize::from(is_ipv6)].ask(from, number);
-                self.run_self_test(is_ipv6.into(), bus, now);
+            BfdMessage::Ask { scope, number } => {
+                self.bfd.self_tests[scope.index()].ask(from, number);
+                self.run_self_test(scope, bus, now);
             }
             BfdMessage::Answer {
-                is_ipv6,
+                scope,
                 number,
                 passed_on,
             } => {
@@ -174,35 +175,35 @@ impl Steering {
                         .iter_mut()
                         .for_each(|it| it.break_run(from));
                 }
-                let roll_call = &mut self.bfd.roll_calls[usize::from(is_ipv6)];
+                let roll_call = &mut self.bfd.roll_calls[scope.index()];
                 if let Some((since, until)) = roll_call.handle_answer(from, number) {
                     bus.tell_all_groups(|| {
                         ToSessions::Listening(Listening {
-                            is_ipv6,
+                            scope,
                             since,
                             until,
                         })
                     });
                 }
             }
-            BfdMessage::Knock(dst, body) => {
+            BfdMessage::Knock(dst, burst) => {
                 let to = view
                     .map
                     .nodes
                     .get(&from)
                     .map(|it| Mac(it.mac))
                     .filter(|_| !is_routed(view));
-                self.send_test_probes(to, dst, &body);
+                self.send_test_probes(to, dst, &burst);
             }
         }
     }
 
-    pub(super) fn call_roll(&mut self, is_ipv6: bool, bus: &mut Bus, now: Instant) {
-        if let Some((number, nodes)) = self.bfd.roll_calls[usize::from(is_ipv6)].begin(now) {
+    pub(super) fn call_roll(&mut self, scope: Scope, bus: &mut Bus, now: Instant) {
+        if let Some((number, nodes)) = self.bfd.roll_calls[scope.index()].begin(now) {
             for node in nodes {
                 self.tell(
                     node,
-                    Relayed::Bfd(BfdMessage::Ask { is_ipv6, number }),
+                    Relayed::Bfd(BfdMessage::Ask { scope, number }),
                     bus,
                     now,
                 );
@@ -212,27 +213,28 @@ impl Steering {
 
     pub(super) fn tick_bfd(&mut self, bus: &mut Bus, now: Instant) {
         self.bfd.gate.tick();
-        for ip in 0..2 {
-            self.bfd.self_tests[ip].passes_router |= self.prober.router_works[ip];
-            self.run_self_test(ip, bus, now);
+        for scope in Scope::all() {
+            self.bfd.self_tests[scope.index()].passes_router |=
+                !scope.is_on_link && self.prober.router_works[usize::from(scope.is_ipv6)];
+            self.run_self_test(scope, bus, now);
         }
     }
 
-    fn run_self_test(&mut self, ip: usize, bus: &mut Bus, now: Instant) {
-        let is_ipv6 = ip == 1;
+    fn run_self_test(&mut self, scope: Scope, bus: &mut Bus, now: Instant) {
+        let (is_ipv6, ip, at) = (scope.is_ipv6, usize::from(scope.is_ipv6), scope.index());
         let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
-        let mut passed = self.bfd.self_tests[ip].poll_passed(is_sure, now);
+        let mut passed = self.bfd.self_tests[at].poll_passed(is_sure, now);
         if self.door.as_ref().is_some_and(|it| is_routed(&it.1))
             && self.announcer.has_given_way(ip, now)
         {
-            passed.extend(self.bfd.self_tests[ip].waive());
+            passed.extend(self.bfd.self_tests[at].waive());
         }
         for (asker, number) in passed {
             let passed_on = self.bfd.sent.get(&asker).copied().unwrap_or(0);
             self.tell(
                 asker,
                 Relayed::Bfd(BfdMessage::Answer {
-                    is_ipv6,
+                    scope,
                     number,
                     passed_on,
                 }),
@@ -240,33 +242,31 @@ impl Steering {
                 now,
             );
         }
-        let test = &mut self.bfd.self_tests[ip];
+        let test = &mut self.bfd.self_tests[at];
         let Some((door, view)) = self.door.as_mut().filter(|_| test.is_due(now)) else {
             return;
         };
         let own = self.prober.doors[ip];
         let service =
             (view.config.router.addresses.iter().copied()).find(|it| it.is_ipv6() == is_ipv6);
-        let knock = knocker(view).zip(if is_routed(view) { own } else { service });
+        let direct = if is_routed(view) { own } else { service };
+        let senders = direct.map(|_| senders(view)).unwrap_or_default();
         let by_router = own.filter(|_| test.passes_router && !is_routed(view));
-        let body = test.begin(
-            self.prober.mark(),
-            usize::from(knock.is_some()) + usize::from(by_router.is_some()),
-            now,
-        );
-        if let Some((node, dst)) = knock {
-            door.relay(node, Relayed::Bfd(BfdMessage::Knock(dst, body.clone())));
+        let (sender, [of_node, of_router]) =
+            test.begin(self.prober.mark(), &senders, by_router.is_some(), now);
+        if let Some((node, dst)) = sender.zip(direct) {
+            door.relay(node, Relayed::Bfd(BfdMessage::Knock(dst, of_node)));
         }
         if let Some(dst) = by_router {
-            self.send_test_probes(None, dst, &body);
+            self.send_test_probes(None, dst, &of_router);
         }
     }
 
-    fn send_test_probes(&mut self, to: Option<Mac>, dst: IpAddr, body: &[u8]) {
+    fn send_test_probes(&mut self, to: Option<Mac>, dst: IpAddr, burst: &Burst) {
         if let Some((door, _)) = &mut self.door {
-            for number in 0..PROBES_PER_WAY as u16 {
+            for number in 0..u16::from(burst.count) {
                 // Its last bytes choose the source port, and with that one of several equal paths.
-                let body = [body, &number.to_be_bytes()].concat();
+                let body = [&burst.body[..], &number.to_be_bytes()].concat();
                 door.send_probe(Probe {
                     to,
                     dst,

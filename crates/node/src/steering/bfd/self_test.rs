@@ -2,21 +2,37 @@
 //!
 //! Another node sends it some probes, and it sends itself some through the router. All must arrive.
 //! A port that loses one packet in twenty would otherwise pass, and make one of a thousand peers seem dead every second.
+//! But a loss may be the sender's. So another node then sends many probes, and takes over if those all arrive.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use cluster::NodeId;
+use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
 use crate::clock::{LOG_PERIOD, TICK};
 
-pub(super) const PROBES_PER_WAY: usize = 4;
+/// Half of them pass the router, if any do.
+const PROBES: u8 = 8;
+/// So many must arrive from another node before a loss is laid to its sender.
+const PROBES_AFTER_LOSS: u8 = 64;
 const SHORTEST_GAP: Duration = TICK.checked_div(4).unwrap();
 /// A probe that has not come by then is lost.
 const PATIENCE: Duration = TICK.saturating_mul(3);
 /// Tests must pass for so long after a loss before they count again.
 const AFTER_LOSS: Duration = Duration::from_secs(2);
+
+/// A second loss within this time is taken for this node's own.
+const BETWEEN_EXCUSES: Duration = Duration::from_secs(10);
+
+/// The probes of one test from one sender.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Burst {
+    /// What each begins with.
+    pub(super) body: Vec<u8>,
+    pub(super) count: u8,
+}
 
 pub(super) struct SelfTest {
     /// Tells these probes from others, and from forgeries.
@@ -27,9 +43,15 @@ pub(super) struct SelfTest {
     asked: BTreeMap<NodeId, u64>,
     number: u32,
     began: Option<Instant>,
-    /// For the running test: the questions before it, and how many probes are missing.
-    running: Option<(BTreeMap<NodeId, u64>, usize)>,
+    /// For the running test: the questions before it, and how many probes are missing from the node and the router.
+    running: Option<(BTreeMap<NodeId, u64>, [u8; 2])>,
+    /// The node that sends the probes, and the one that would take over.
+    sender: Option<NodeId>,
+    next_sender: Option<NodeId>,
+    /// The sender is new, and must show that the last loss was its predecessor's.
+    must_excuse: bool,
     lost_at: Option<Instant>,
+    void_until: Option<Instant>,
 }
 
 impl SelfTest {
@@ -43,7 +65,11 @@ impl SelfTest {
             number: 0,
             began: None,
             running: None,
+            sender: None,
+            next_sender: None,
+            must_excuse: false,
             lost_at: None,
+            void_until: None,
         }
     }
 
@@ -63,16 +89,38 @@ impl SelfTest {
             && self.began.is_none_or(|at| now >= at + SHORTEST_GAP)
     }
 
-    /// Returns what the probes along so many `ways` begin with. The kernel knows them by `mark`.
-    pub(super) fn begin(&mut self, mark: u32, ways: usize, now: Instant) -> Vec<u8> {
+    /// Returns which of the `senders` is to send probes, those probes, and the router's. The kernel knows them by `mark`.
+    pub(super) fn begin(
+        &mut self,
+        mark: u32,
+        senders: &[NodeId],
+        by_router: bool,
+        now: Instant,
+    ) -> (Option<NodeId>, [Burst; 2]) {
         (self.number, self.began) = (self.number.wrapping_add(1), Some(now));
-        self.running = Some((std::mem::take(&mut self.asked), ways * PROBES_PER_WAY));
-        [
-            &mark.to_be_bytes()[..],
-            &self.tag,
-            &self.number.to_be_bytes(),
-        ]
-        .concat()
+        (self.sender).take_if(|_| self.lost_at.is_none_or(|at| now >= at + LOG_PERIOD));
+        let at = senders.iter().position(|&it| Some(it) == self.sender);
+        let mut turn = senders.iter().copied().cycle().skip(at.unwrap_or(0));
+        self.sender = turn.next();
+        self.next_sender = turn.next().filter(|_| senders.len() > 1);
+        let of_router = u8::from(by_router) * PROBES / 2;
+        let of_node = match (self.sender, std::mem::take(&mut self.must_excuse)) {
+            (None, _) => 0,
+            (_, true) => PROBES_AFTER_LOSS,
+            (_, false) => PROBES - of_router,
+        };
+        self.running = Some((std::mem::take(&mut self.asked), [of_node, of_router]));
+        let burst = |(path, count)| Burst {
+            body: [
+                &mark.to_be_bytes()[..],
+                &self.tag,
+                &self.number.to_be_bytes(),
+                &[path],
+            ]
+            .concat(),
+            count,
+        };
+        (self.sender, [(0, of_node), (1, of_router)].map(burst))
     }
 
     /// Returns whether it is one of this test's, however late.
@@ -81,7 +129,8 @@ impl SelfTest {
             .get(size_of::<u32>()..)
             .and_then(|it| it.strip_prefix(&self.tag));
         if let (Some(rest), Some((_, missing))) = (rest, &mut self.running)
-            && rest.starts_with(&self.number.to_be_bytes())
+            && let Some(&[path, ..]) = rest.strip_prefix(&self.number.to_be_bytes())
+            && let Some(missing) = missing.get_mut(usize::from(path))
         {
             *missing = missing.saturating_sub(1);
         }
@@ -91,38 +140,68 @@ impl SelfTest {
     /// The questions that can now be answered, if the node `is_sure` that it has no other trouble.
     pub(super) fn poll_passed(&mut self, is_sure: bool, now: Instant) -> BTreeMap<NodeId, u64> {
         let is_late = self.began.is_some_and(|at| now >= at + PATIENCE);
-        match self
-            .running
-            .take_if(|(_, missing)| *missing == 0 || is_late)
-        {
-            Some((asked, 0)) if is_sure && self.lost_at.is_none_or(|at| now >= at + AFTER_LOSS) => {
-                return asked;
-            }
-            Some((_, 1..)) => {
-                let before = self.lost_at.replace(now);
-                if before.is_none_or(|at| now >= at + LOG_PERIOD) {
-                    tracing::warn!(
-                        "probes do not reach this ingress node, so BFD declares no peer dead until they do"
-                    );
-                }
-            }
-            _ => {}
+        let Some((asked, missing)) = (self.running).take_if(|it| it.1 == [0, 0] || is_late) else {
+            return BTreeMap::new();
+        };
+        if missing != [0, 0] {
+            self.handle_loss(missing, now);
+        } else if is_sure && Some(now) >= self.void_until {
+            return asked;
         }
         BTreeMap::new()
     }
+
+    fn handle_loss(&mut self, [of_node, of_router]: [u8; 2], now: Instant) {
+        let is_first = (self.lost_at.replace(now)).is_none_or(|at| now >= at + BETWEEN_EXCUSES);
+        let successor = self.next_sender.filter(|_| of_node > 0);
+        self.sender = successor.or(self.sender);
+        self.must_excuse = is_first && successor.is_some() && of_router == 0;
+        if !self.must_excuse
+            && (self.void_until.replace(now + AFTER_LOSS)).is_none_or(|at| now >= at + LOG_PERIOD)
+        {
+            tracing::warn!(
+                "probes do not reach this ingress node, so BFD is slow to declare a peer dead until they do"
+            );
+        }
+    }
 }
 
-#[test]
-fn one_lost_probe_voids_the_tests_of_the_next_seconds() {
-    let (mut test, mut now) = (SelfTest::new(1, 0), Instant::now());
-    let mut passes = |arriving: usize| {
-        test.ask(NodeId::of("a"), 1);
-        assert!(test.is_due(now));
-        let body = test.begin(7, 1, now);
-        (0..arriving).for_each(|_| assert!(test.handle_probe(&body)));
-        assert!(!test.handle_probe(&[0; 32]));
-        now += AFTER_LOSS / 2;
-        !test.poll_passed(true, now).is_empty()
-    };
-    assert_eq!([4, 3, 4, 4].map(&mut passes), [true, false, false, true]);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of four tests pass, if one probe is lost whenever `loses` says so of the test's number and its sender.
+    fn passes(names: &[&str], loses: impl Fn(usize, NodeId) -> bool) -> [bool; 4] {
+        let (mut test, mut now) = (SelfTest::new(1, 0), Instant::now());
+        let senders = Vec::from_iter(names.iter().map(|it| NodeId::of(it)));
+        std::array::from_fn(|number| {
+            test.ask(NodeId::of("a"), 1);
+            assert!(test.is_due(now));
+            let (sender, [burst, _]) = test.begin(7, &senders, false, now);
+            let lost = u8::from(loses(number, sender.unwrap()));
+            (lost..burst.count).for_each(|_| assert!(test.handle_probe(&burst.body)));
+            assert!(!test.handle_probe(&[0; 32]));
+            now += AFTER_LOSS / 2;
+            !test.poll_passed(true, now).is_empty()
+        })
+    }
+
+    #[test]
+    fn one_lost_probe_voids_the_tests_of_the_next_seconds() {
+        assert_eq!(
+            passes(&["b"], |number, _| number == 1),
+            [true, false, false, true]
+        );
+    }
+
+    /// Bug 934.
+    #[test]
+    fn a_loss_is_laid_to_its_sender_if_another_loses_nothing_but_only_once() {
+        let is_b = |_, sender| sender == NodeId::of("b");
+        assert_eq!(passes(&["b", "c"], is_b), [false, true, true, true]);
+        assert_eq!(
+            passes(&["b", "c"], |number, _| number % 2 == 0),
+            [false, true, false, false]
+        );
+    }
 }

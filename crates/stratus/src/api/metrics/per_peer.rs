@@ -126,13 +126,14 @@ fn sessions(text: &mut Text, peers: &[PeerInfo]) {
     let established = peers.iter().filter(|peer| peer.dialect.is_some());
     let sessions = established.filter_map(|peer| Some((peer.address, peer.session.as_ref()?)));
     type Pick = fn(&SessionInfo) -> Option<f64>;
-    let gauges: [(_, Pick, _); 7] = [
+    let gauges: [(_, Pick, _); 8] = [
         ("peer_routes", |it| Some(it.routes as f64), "Routes in a peer's Adj-RIB-In"),
         ("peer_near_max_prefixes", |it| Some(it.near_max_prefixes.into()), "Whether a peer has reached its `max_prefixes_warning`"),
         ("peer_lag_seconds", |it| Some(it.lag_s), "The age of the oldest change of best path that is not yet queued for a peer"),
         ("peer_uptime_seconds", |it| Some(it.uptime_s? as f64), "For how long the session has been established"),
         ("peer_hold_time_seconds", |it| it.hold_time_s.map(f64::from), "The hold time agreed on"),
         ("peer_bfd_up", |it| Some((it.bfd.as_ref()?.state == "up").into()), "Whether BFD is up, for an established peer whose group has it"),
+        ("peer_bfd_suspended", |it| Some(it.bfd.as_ref()?.suspended.into()), "Whether the peer is silent beyond BFD's detection time, and is kept because the fault may be ours"),
         ("peer_asn", |it| it.asn.map(f64::from), "The peer's AS"),
     ];
     for (name, pick, help) in gauges {
