@@ -52,7 +52,7 @@ impl Config {
             let list = Array::from_iter(node.gateways.iter().map(IpAddr::to_string));
             table.insert("gateways", value(list));
         }
-        let grown = self.edit_nodes(|nodes| nodes.push(table))?;
+        let grown = self.edit(|it| edit_nodes(it, |nodes| nodes.push(table)))?;
         match grown.is_standalone {
             true => grown.edit(|it| {
                 it["cluster"]
@@ -64,22 +64,19 @@ impl Config {
         }
     }
 
-    /// This configuration without the node of this name.
+    /// This configuration without the node of this name, and without the pins of gateways that only it had.
     pub fn without_node(&self, name: &str) -> Result<Config, Error> {
         let other = |node: &Table| node.get("name").and_then(Item::as_str) != Some(name);
-        self.edit_nodes(|nodes| nodes.retain(other))
+        self.edit(|document| {
+            edit_nodes(document, |nodes| nodes.retain(other))?;
+            drop_unused_pins(document)
+        })
     }
 
     /// This configuration with other values of `address` and `second_address` for some of its nodes.
     pub fn with_addresses(&self, moved: &[NodeAddresses]) -> Result<Config, Error> {
         self.edit(|document| {
-            let entries: Vec<&mut dyn TableLike> = match document.get_mut("node")? {
-                Item::ArrayOfTables(tables) => tables.iter_mut().map(|it| it as _).collect(),
-                inline => (inline.as_array_mut()?.iter_mut())
-                    .map(|it| Some(it.as_inline_table_mut()? as _))
-                    .collect::<Option<_>>()?,
-            };
-            for entry in entries {
+            for entry in node_entries(document)? {
                 let name = entry.get("name")?.as_str()?;
                 let Some(node) = moved.iter().find(|it| it.name == name) else {
                     continue;
@@ -128,33 +125,6 @@ impl Config {
         })
     }
 
-    fn edit_nodes(
-        &self,
-        change: impl FnOnce(&mut toml_edit::ArrayOfTables),
-    ) -> Result<Config, Error> {
-        self.edit(|document| {
-            let list = document.get_mut("node")?;
-            if let Some(nodes) = list.as_array_of_tables_mut() {
-                change(nodes);
-                return Some(());
-            }
-            let mut nodes = list.clone().into_array_of_tables().unwrap_or_default();
-            change(&mut nodes);
-            // As tables they would lose their place, and those that stay their comments.
-            let inline = list.as_array_mut()?;
-            let name = |it: &dyn TableLike| Some(it.get("name")?.as_str()?.to_owned());
-            let name_of = |it: &Value| name(it.as_inline_table()?);
-            inline.retain(|it| nodes.iter().any(|node| name(node) == name_of(it)));
-            inline.extend(
-                nodes
-                    .into_iter()
-                    .skip(inline.len())
-                    .map(Table::into_inline_table),
-            );
-            Some(())
-        })
-    }
-
     fn edit(&self, change: impl FnOnce(&mut DocumentMut) -> Option<()>) -> Result<Config, Error> {
         let turn = crate::shared::turn();
         let edited = self.text.parse().ok().and_then(|mut document| {
@@ -167,6 +137,63 @@ impl Config {
         })?;
         Config::parse_in(&turn, &edited, usize::MAX)
     }
+}
+
+fn edit_nodes(
+    document: &mut DocumentMut,
+    change: impl FnOnce(&mut toml_edit::ArrayOfTables),
+) -> Option<()> {
+    let list = document.get_mut("node")?;
+    if let Some(nodes) = list.as_array_of_tables_mut() {
+        change(nodes);
+        return Some(());
+    }
+    let mut nodes = list.clone().into_array_of_tables().unwrap_or_default();
+    change(&mut nodes);
+    // As tables they would lose their place, and those that stay their comments.
+    let inline = list.as_array_mut()?;
+    let name = |it: &dyn TableLike| Some(it.get("name")?.as_str()?.to_owned());
+    let name_of = |it: &Value| name(it.as_inline_table()?);
+    inline.retain(|it| nodes.iter().any(|node| name(node) == name_of(it)));
+    inline.extend(
+        nodes
+            .into_iter()
+            .skip(inline.len())
+            .map(Table::into_inline_table),
+    );
+    Some(())
+}
+
+fn node_entries(document: &mut DocumentMut) -> Option<Vec<&mut dyn TableLike>> {
+    match document.get_mut("node")? {
+        Item::ArrayOfTables(tables) => Some(tables.iter_mut().map(|it| it as _).collect()),
+        inline => (inline.as_array_mut()?.iter_mut())
+            .map(|it| Some(it.as_inline_table_mut()? as _))
+            .collect(),
+    }
+}
+
+/// A configuration is refused if it pins an address that is no gateway.
+fn drop_unused_pins(document: &mut DocumentMut) -> Option<()> {
+    let gateways_of = |table: &mut dyn TableLike| {
+        let list = table.get("gateways").and_then(Item::as_array);
+        let each = list.into_iter().flatten();
+        Vec::from_iter(each.filter_map(|it| it.as_str()?.parse::<IpAddr>().ok()))
+    };
+    let mut used = Vec::from_iter(node_entries(document)?.into_iter().flat_map(gateways_of));
+    let steering = document.get_mut("steering");
+    if let Some(steering) = steering.and_then(Item::as_table_like_mut) {
+        used.extend(gateways_of(steering));
+        if let Some(pins) = steering
+            .get_mut("gateway_macs")
+            .and_then(Item::as_table_like_mut)
+        {
+            let mut unused = Vec::from_iter(pins.iter().map(|(key, _)| key.to_owned()));
+            unused.retain(|key| !key.parse().is_ok_and(|it| used.contains(&it)));
+            unused.iter().for_each(|key| _ = pins.remove(key));
+        }
+    }
+    Some(())
 }
 
 fn set_address(entry: &mut dyn TableLike, key: &str, address: Option<SocketAddr>) {
@@ -228,4 +255,20 @@ fn nodes_that_are_listed_inline_can_be_added_and_removed() {
         ["b", "c"]
     );
     assert!(config.text().contains("# stays"));
+}
+
+/// Bug 982.
+#[test]
+fn a_node_takes_the_pins_of_its_own_gateways_with_it() {
+    let node = |n: u8| {
+        format!(
+            "[[node]]\nname = 'n{n}'\naddress = '192.0.2.{n}:1'\ngateways = ['10.0.0.{n}', '2001:db8::1']\n"
+        )
+    };
+    let text = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\n\
+        [steering]\ninterface = 'eth1'\n[steering.gateway_macs]\n'10.0.0.1' = '02:00:00:00:00:01'\n\
+        '10.0.0.2' = '02:00:00:00:00:02'\n'2001:DB8::1' = '02:00:00:00:00:03'\n";
+    let config = Config::parse(&format!("{text}{}{}", node(1), node(2))).unwrap();
+    let pins = config.without_node("n1").unwrap().steering.gateway_macs;
+    assert!(pins.values().map(|mac| mac[5]).eq([2, 3]));
 }

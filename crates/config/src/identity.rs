@@ -34,10 +34,40 @@ pub fn with_identity(text: &str, id: ClusterId, is_standalone: bool) -> Result<S
     })
 }
 
-/// The id in a file, which need not be a valid configuration.
-pub fn identity_of(text: &str) -> Option<ClusterId> {
-    let document: DocumentMut = text.parse().ok()?;
-    ClusterId::parse(document.get("cluster")?.get("id")?.as_str()?)
+/// The id in a file, which need not even be valid TOML. It fails if the file may mean more than one cluster.
+///
+/// A node whose file has no id belongs to the cluster of its disk, which a restore may just have replaced.
+/// So an id counts also if its key or heading is mistyped.
+pub fn identity_of(text: &str) -> Result<Option<ClusterId>, Error> {
+    let (mut ids, mut is_in_cluster) = (Vec::new(), false);
+    for line in text.lines().filter_map(|it| it.split('#').next()) {
+        let words = line.split(|c: char| c.is_whitespace() || "\u{feff}[]{}=,.:'\"".contains(c));
+        let words = || words.clone().filter(|it| !it.is_empty());
+        let first = words().next();
+        if line
+            .trim_start_matches(['\u{feff}', ' ', '\t'])
+            .starts_with('[')
+        {
+            is_in_cluster = first == Some("cluster");
+        }
+        let is_clusters = is_in_cluster || first == Some("cluster");
+        if is_clusters || first == Some("id") {
+            let before = ids.len();
+            ids.extend(words().filter_map(ClusterId::parse).map(Some));
+            if is_clusters && ids.len() == before && words().any(|it| it == "id") {
+                ids.push(None);
+            }
+        }
+    }
+    ids.dedup();
+    match ids[..] {
+        [] => Ok(None),
+        [Some(id)] => Ok(Some(id)),
+        _ => Err(Error::new(
+            "the cluster's `id` is mistyped, or is there twice",
+            "keep one line `id` under [cluster], with the id that the other nodes now have",
+        )),
+    }
 }
 
 /// A configuration with the `[cluster]` and the nodes of another. None unless both are valid TOML.

@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use ids::ClusterId;
 use serde::{Deserialize, de::DeserializeOwned};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, ValueDeserializer};
+use toml_parser::Source;
+use toml_parser::lexer::TokenKind;
 
 use crate::build::DEFAULT_CERTIFICATES;
-use crate::file::Cluster;
+use crate::file::{self, Cluster};
 use crate::{Config, Footprint, Node};
 
 /// Stands in for the file's own, which may be what is wrong.
@@ -17,11 +18,11 @@ const ANY_ROUTER: &str = "router = { asn = 1, router_id = '1.1.1.1', addresses =
 
 /// What can still be read of a file that is refused as a whole.
 pub struct OwnFile {
-    /// Its `cluster.id`.
-    pub cluster_id: Option<ClusterId>,
     /// Its `cluster.standalone`, if that can be told.
     pub is_standalone: Option<bool>,
     own: Option<Node>,
+    /// That entry has no mistyped key, so what it lacks is meant to be missing.
+    is_whole: bool,
     certificates: Option<String>,
     folder: PathBuf,
 }
@@ -50,6 +51,8 @@ impl OwnFile {
         };
         let sound = |table: &str| file.get_ref().get(table).filter(|it| is_sound(it));
         let within = |table: &str, key: &str| sound(table)?.get_ref().get(key);
+        let is_whole = entry
+            .is_some_and(|it| file::Node::deserialize(ValueDeserializer::from(it.clone())).is_ok());
         let entry = entry.filter(|it| is_sound(it)).map(Spanned::get_ref);
         let cluster = sound("cluster").filter(|_| errors.is_empty());
         let cluster =
@@ -62,11 +65,18 @@ impl OwnFile {
                 text.get(entry?.get(key).or(common)?.span())?
             ))
         };
-        let keys = ["name", "address", "api", "threads", "interface"];
+        let keys = [
+            "name",
+            "address",
+            "second_address",
+            "api",
+            "threads",
+            "interface",
+        ];
         let lines = String::from_iter(keys.into_iter().filter_map(line));
         let alone = Config::parse(&format!("{ANY_ROUTER}\n[[node]]\n{lines}")).ok();
         OwnFile {
-            cluster_id: within("cluster", "id").and_then(|it| ClusterId::parse(&as_str(it)?)),
+            is_whole,
             is_standalone: match within("cluster", "standalone") {
                 Some(it) => it.get_ref().as_bool(),
                 None => (errors.is_empty() && !text.is_empty()).then_some(false),
@@ -81,8 +91,7 @@ impl OwnFile {
 
     /// Puts that in the place of what a `saved` configuration says. Its text stays as it is.
     pub fn amend(self, saved: &mut Config) {
-        (saved.cluster_id, saved.is_standalone) =
-            (self.cluster_id, self.is_standalone == Some(true));
+        saved.is_standalone = self.is_standalone == Some(true);
         saved.certificates = self.folder.join(match self.certificates {
             Some(own) => own.into(),
             // Without a flawless `[cluster]`, the file may mean the default, or have lost the key by its mistake.
@@ -92,7 +101,9 @@ impl OwnFile {
         let Some(own) = self.own else { return };
         if let Some(it) = saved.nodes.iter_mut().find(|it| it.name == own.name) {
             (it.address, it.api) = (own.address, own.api);
-            it.second_address = own.second_address;
+            it.second_address = own
+                .second_address
+                .or(it.second_address.filter(|_| !self.is_whole));
             (it.threads, it.interface) = (own.threads, own.interface);
         }
     }
@@ -126,26 +137,43 @@ pub fn addresses_of(text: &str) -> Option<Vec<NodeAddresses>> {
 }
 
 fn entries_of<T: DeserializeOwned>(text: &str) -> Option<Vec<T>> {
-    const MOST_BYTES: usize = 1 << 20;
     #[derive(Deserialize)]
     struct Nodes<T> {
         node: Vec<T>,
     }
-    // A list may also stand before the first heading.
-    let (mut is_wanted, mut part) = (true, String::new());
-    for line in text.split_inclusive('\n') {
-        let words = line.split('#').next().unwrap_or_default().trim();
+    let (mut heading, mut part) = (None, String::new());
+    for statement in statements(text) {
+        let words = statement.trim_start_matches(['\u{feff}', ' ', '\t']);
+        let key = words.trim_start_matches(['[', ' ', '\t', '"', '\'']);
+        let key = key.split(['.', '=', ']', ' ', '\t', '"', '\'']).next();
         if words.starts_with('[') {
-            is_wanted = words.trim_matches(['[', ']', ' ', '\t', '"', '\'']) == "node";
+            heading = key;
         }
-        if is_wanted && !words.is_empty() {
-            if part.len() + line.len() > MOST_BYTES {
-                return None;
-            }
-            part.push_str(line);
+        if heading.or(key) == Some("node") {
+            part.push_str(statement);
         }
     }
     Some(toml::from_str::<Nodes<T>>(&part).ok()?.node)
+}
+
+/// Each heading, and each key with its value, however many lines that takes.
+fn statements(text: &str) -> impl Iterator<Item = &str> {
+    let (mut start, mut depth) = (0, 0_usize);
+    Source::new(text).lex().filter_map(move |token| {
+        match token.kind() {
+            TokenKind::LeftSquareBracket | TokenKind::LeftCurlyBracket => depth += 1,
+            TokenKind::RightSquareBracket | TokenKind::RightCurlyBracket => {
+                depth = depth.saturating_sub(1)
+            }
+            TokenKind::Newline if depth > 0 => {}
+            TokenKind::Newline | TokenKind::Eof => {
+                let end = token.span().end();
+                return text.get(std::mem::replace(&mut start, end)..end);
+            }
+            _ => {}
+        }
+        None
+    })
 }
 
 /// Where a table stands. One with a heading reaches to the next heading.

@@ -5,6 +5,7 @@
 //! and onto its disk last, so a command that was interrupted can be repeated.
 
 use std::{
+    collections::BTreeSet,
     fs,
     net::TcpStream,
     path::{Path, PathBuf},
@@ -31,6 +32,8 @@ pub(crate) struct Order {
     /// A saved `state` to carry on, in place of the file's configuration.
     pub(crate) from: Option<PathBuf>,
     pub(crate) without: Vec<String>,
+    /// All the nodes that are left, if the operator has named them.
+    pub(crate) survivors: Vec<String>,
     pub(crate) discards_newer: bool,
     pub(crate) is_shadow: bool,
 }
@@ -120,8 +123,15 @@ fn successor(
     let read = || anyhow::Ok(DiskFile::decode(&fs::read(source)?)?);
     let old = read().with_context(|| format!("cannot read {}", source.display()))?;
     // Nodes that were added since the source was saved would never be asked what they have.
-    let in_file = config::nodes_of(file).into_iter().flatten().map(|it| it.0);
+    let listed = nodes_in(file, &order.file)?;
+    let in_file = listed.iter().map(|it| it.name.clone());
     let is_unknown = |name: &String| old.settings().nodes.iter().all(|it| it.name != *name);
+    if let Some(name) = order.survivors.iter().find(|it| is_unknown(it)) {
+        bail!(
+            "{} does not list {name}, so it is out of date; run this on {name}",
+            source.display()
+        );
+    }
     let (named, unasked): (Vec<_>, Vec<_>) =
         (in_file.filter(is_unknown)).partition(|it| order.without.contains(it));
     ensure!(
@@ -158,27 +168,60 @@ fn successor(
             *text = text.replace(&old.to_string(), &id.to_string());
         }
     }
-    // The nodes that stay must all take the new id before it serves. Nothing stops the others.
-    let known = [&old.settings().text, file]
-        .into_iter()
-        .filter_map(config::nodes_of);
-    for (name, address) in known.flatten() {
-        let stays = settings.nodes.iter().any(|it| it.name == name);
+    let staying = nodes_in(&settings.text, source)?;
+    let is_unnamed = |it: &&NodeAddresses| !order.survivors.contains(&it.name);
+    if let Some(node) = staying
+        .iter()
+        .find(is_unnamed)
+        .filter(|_| !order.survivors.is_empty())
+    {
+        bail!("name {} in --with or in --without", node.name);
+    }
+    let mut known = [nodes_in(&old.settings().text, source)?, listed].concat();
+    if is_backup && let Some(own) = DataDir::peek(&order.data_dir) {
+        known.extend(nodes_in(&own.settings().text, &order.data_dir)?);
+    }
+    require_stopped(&known, &staying)?;
+    let first = old.successor(id, begin_history(settings, rand::random()), version);
+    Ok((first, moved.into_iter().map(|it| it.name).collect()))
+}
+
+/// The nodes of a configuration that was read from `source`.
+fn nodes_in(text: &str, source: &Path) -> anyhow::Result<Vec<NodeAddresses>> {
+    config::addresses_of(text).with_context(|| {
+        format!(
+            "cannot read the nodes' names and addresses in {}; see `stratus config check`",
+            source.display()
+        )
+    })
+}
+
+/// The nodes that are `staying` must all take the new id before it serves. Nothing stops the other
+/// machines that are `known`, so none of them may answer.
+fn require_stopped(known: &[NodeAddresses], staying: &[NodeAddresses]) -> anyhow::Result<()> {
+    let stays = |node: &NodeAddresses| {
+        staying
+            .iter()
+            .any(|it| (&it.name, it.address) == (&node.name, node.address))
+    };
+    let left_out = known.iter().filter(|it| !stays(it)).flat_map(|node| {
+        let both = [node.address].into_iter().chain(node.second_address);
+        both.map(move |address| (&node.name, address))
+    });
+    for (name, address) in BTreeSet::from_iter(left_out) {
         ensure!(
-            stays || TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_err(),
+            TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_err(),
             "{name} is running at {address}, and is not in the new cluster; stop it first"
         );
     }
-    let first = old.successor(id, begin_history(settings, rand::random()), version);
-    Ok((first, moved.into_iter().map(|it| it.name).collect()))
+    Ok(())
 }
 
 /// A file that gives a node an address which it had left by the time of the `backup` is the older of the
 /// two. A hand-over can return to such an address, but it gives the file another id.
 fn refuse_outdated(file: &str, moved: &[NodeAddresses], backup: &DiskFile) -> anyhow::Result<()> {
-    let is_same_cluster = backup
-        .cluster()
-        .is_some_and(|it| config::identity_of(file) == Some(it));
+    let in_file = config::identity_of(file)?;
+    let is_same_cluster = in_file.is_some() && in_file == backup.cluster();
     let former = former_nodes(backup.settings());
     for (name, saved) in config::nodes_of(&backup.settings().text).unwrap_or_default() {
         let Some(&NodeAddresses { address, .. }) = moved.iter().find(|it| it.name == name) else {
@@ -232,6 +275,7 @@ mod tests {
             data_dir: folder.join("data"),
             from: None,
             without: Vec::new(),
+            survivors: Vec::new(),
             discards_newer: false,
             is_shadow: false,
         }
@@ -376,6 +420,54 @@ mod tests {
         assert!(error(&order).contains("the file lists n3"));
         order.without.push("n3".into());
         assert_eq!(create(&order).unwrap().nodes, ["n0"]);
+    }
+
+    /// Bug 979.
+    #[test]
+    fn a_recovery_is_refused_on_a_disk_that_lacks_a_survivor() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        create(&order).unwrap();
+        order.from = Some(disk::state_in(&order.data_dir));
+        order.without = vec!["n1".into()];
+        for (other, expected) in [("n3", "run this on n3"), ("n0", "name n2 in")] {
+            order.survivors = vec!["n0".into(), other.into()];
+            assert!(error(&order).contains(expected));
+        }
+        order.survivors.push("n2".into());
+        assert_eq!(create(&order).unwrap().nodes, ["n0", "n2"]);
+    }
+
+    /// Bugs 980 and 981.
+    #[test]
+    fn a_node_that_is_left_out_is_tried_at_every_address_that_is_known() {
+        let n3 = TcpListener::bind("127.0.0.4:0").unwrap();
+        let address = n3.local_addr().unwrap();
+        let (first, second) = (
+            format!("address = '{address}'"),
+            format!("address = '127.0.0.5:1'\nsecond_address = '{address}'"),
+        );
+        let long = "'10.0.0.0/8',\n".repeat(90_000);
+        let long = format!("prefix_set.p.prefixes = [\n{long}]\n");
+        for (head, entry, is_backup) in [
+            ("", &second, false),
+            (&*long, &first, false),
+            ("", &first, true),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut order = order(folder.path(), [1; 3]);
+            let (own, backup) = (disk::state_in(&order.data_dir), folder.path().join("old"));
+            let text = fs::read_to_string(&order.file).unwrap();
+            create(&order).unwrap();
+            fs::copy(&own, &backup).unwrap();
+            let grown = format!("{head}{text}[[node]]\nname = 'n3'\n{entry}");
+            fs::write(&order.file, grown).unwrap();
+            create(&order).unwrap();
+            fs::write(&order.file, text).unwrap();
+            order.without.extend((!is_backup).then(|| "n3".to_owned()));
+            order.from = Some(if is_backup { backup } else { own });
+            assert!(error(&order).contains(&format!("n3 is running at {address}")));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ pub(super) fn create(
     api: &Connection,
     place: Place,
     from: Option<PathBuf>,
-    without: Vec<String>,
+    [survivors, without]: [Vec<String>; 2],
     is_shadow: bool,
 ) -> anyhow::Result<()> {
     let order = Order {
@@ -18,6 +18,7 @@ pub(super) fn create(
         data_dir: place.data_dir,
         from,
         without,
+        survivors,
         discards_newer: place.discard_newer,
         is_shadow,
     };
@@ -27,7 +28,7 @@ pub(super) fn create(
 pub(super) fn recover(
     api: &Connection,
     place: Place,
-    without: Vec<String>,
+    [survivors, without]: [Vec<String>; 2],
     force: bool,
 ) -> anyhow::Result<()> {
     anyhow::ensure!(
@@ -40,7 +41,7 @@ pub(super) fn recover(
         without.join(", ")
     );
     let own = crate::disk::state_in(&place.data_dir);
-    create(api, place, Some(own), without, false)
+    create(api, place, Some(own), [survivors, without], false)
 }
 
 fn text(
@@ -58,7 +59,7 @@ fn text(
         1 => format!("{file} now has that id, and `standalone = true`. Start the node.\n"),
         _ => format!(
             "{file} now has that id. Copy it to the other nodes, or put this under [cluster] in \
-             their files:\n\n    id = \"{id}\"\n\nThen start them all. The cluster forms once every \
+             their files, in place of any other `id`:\n\n    id = \"{id}\"\n\nThen start them all. The cluster forms once every \
              one of them runs.\n"
         ),
     };

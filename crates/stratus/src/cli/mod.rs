@@ -72,13 +72,14 @@ pub(crate) fn main() -> anyhow::Result<()> {
             from,
             without,
             shadow,
-        }) => create::create(api, place, from, without, shadow),
+        }) => create::create(api, place, from, [Vec::new(), without], shadow),
         Command::Upgrade(what) => wait(upgrade::upgrade(api, what)),
         Command::Cluster(Cluster::Recover {
             place,
             without,
+            with,
             force,
-        }) => create::recover(api, place, without, force),
+        }) => create::recover(api, place, [with, without], force),
         Command::Wait { redundant, timeout } => {
             wait(nodes::wait_until_ready(api, redundant, timeout))
         }
