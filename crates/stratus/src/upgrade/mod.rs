@@ -10,3 +10,5 @@ pub(crate) mod service;
 
 /// Released sessions are freed only after this, as that takes processors which the new cluster may need at first.
 pub(crate) const FORGET_AFTER: std::time::Duration = std::time::Duration::from_secs(10);
+
+const NO_MEMBER: &str = "the caller's certificate is not that of one of this cluster's nodes";

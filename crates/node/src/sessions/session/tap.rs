@@ -7,9 +7,6 @@ use rib::{RefreshEpoch, ShardId, StaleBelow, Tap};
 use super::{Replica, Session};
 use crate::upgrade::Departure;
 
-/// A stream that is not read begins anew rather than keep more changes than this (I9).
-const MOST_CHANGES: usize = 1 << 20;
-
 pub(super) struct Stream {
     tap: Tap,
     position: Position,
@@ -19,10 +16,9 @@ pub(super) struct Stream {
 
 #[inline]
 pub(super) fn note(stream: &mut Option<Box<Stream>>, update: &Update) {
-    stream.take_if(|it| {
-        it.tap.note(update);
-        it.tap.backlog() > MOST_CHANGES
-    });
+    if let Some(stream) = stream {
+        stream.tap.note(update);
+    }
 }
 
 impl Session {
@@ -49,6 +45,10 @@ impl Session {
     /// Whether the other cluster has been given all its routes, as they are.
     pub(crate) fn is_tapped(&self) -> bool {
         !self.is_tappable() || self.stream().is_some_and(|it| it.tap.is_empty())
+    }
+
+    pub(crate) fn tap_backlog_bytes(&self) -> usize {
+        (self.reader.stream.as_ref()).map_or(0, |it| it.tap.backlog_bytes())
     }
 
     pub(crate) fn end_tap(&mut self) {

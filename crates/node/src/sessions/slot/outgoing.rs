@@ -17,9 +17,12 @@ use crate::sessions::journal::HoldDown;
 use crate::sessions::session::Session;
 use crate::upgrade;
 use crate::upgrade::{Departure, terms};
+use crate::view::View;
 
 /// About a millisecond's worth.
 const TAP_BYTES: usize = 64 << 10;
+/// Changes that the other cluster has yet to fetch may take one part in so many of a node's budget.
+const BACKLOG_PARTS: usize = 16;
 
 /// What the sessions may put into their journals.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +37,31 @@ pub(super) enum Gate {
 }
 
 impl Slots {
+    /// Streams that are not read begin anew, the longest first, rather than outgrow this group's share (I9).
+    pub(super) fn limit_taps(&mut self) {
+        let View {
+            me, map, budget, ..
+        } = &self.view;
+        if !matches!(map.duty, Duty::Offered(..)) {
+            return;
+        }
+        let slots = map.slots.iter().filter(|it| it.owner == *me).count();
+        let mut room_bytes =
+            budget.total_bytes / BACKLOG_PARTS / slots.max(1) * self.owned.values().count();
+        let sessions = self.owned.values().flat_map(|it| it.sessions.iter());
+        if sessions.map(Session::tap_backlog_bytes).sum::<usize>() <= room_bytes {
+            return;
+        }
+        let mut sessions = Vec::from_iter(self.sessions_mut());
+        sessions.sort_by_key(|it| it.tap_backlog_bytes());
+        for session in sessions {
+            match room_bytes.checked_sub(session.tap_backlog_bytes()) {
+                Some(left) => room_bytes = left,
+                None => session.end_tap(),
+            }
+        }
+    }
+
     pub(super) fn follow_duty(&mut self, old: &Duty, now: Instant) {
         let duty = &self.view.map.duty;
         // The time as a shadow was no outage of the sessions.

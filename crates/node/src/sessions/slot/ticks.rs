@@ -73,6 +73,7 @@ impl Slots {
         self.review_cuts(has_cut.then_some(is_cut_off_from), now);
         self.review_deferral(now);
         self.run_bfd(now);
+        self.limit_taps();
         if !self.is_stopping {
             self.dial(now);
         }

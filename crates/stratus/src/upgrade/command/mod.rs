@@ -179,7 +179,12 @@ impl Upgrade<'_> {
     }
 
     async fn refresh(&mut self) -> Result<()> {
-        let (old, new) = tokio::join!(self.old.refresh(), self.new.refresh());
+        let old = async {
+            self.old.refresh().await?;
+            // A node that is asked nothing takes the command for dead, and withdraws the offer.
+            self.old.ask_all(Question::Status(Empty {})).await
+        };
+        let (old, new) = tokio::join!(old, self.new.refresh());
         old.and(new)
     }
 

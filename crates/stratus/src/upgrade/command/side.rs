@@ -68,6 +68,9 @@ impl Side {
         let (client, status) =
             (Client::any_of(&self.tls, &self.addresses).await).map_err(|it| self.blame(it))?;
         handover::require(&status.requires)?;
+        if status.cluster.is_empty() {
+            return Err(self.blame(handover::refused(crate::upgrade::NO_MEMBER)));
+        }
         let nodes = status
             .nodes
             .iter()

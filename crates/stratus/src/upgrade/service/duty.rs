@@ -1,6 +1,6 @@
 //! Changing which cluster speaks, and finishing what a command that has died has begun.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use cluster::{Change, Duty, DutyStep, Map, NodeId};
 use handover::{
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A command asks every node in service in each round, and waits for no answer for more than a third of this.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) async fn submit(handle: &Handle, change: Change) -> Result<()> {
     handle
@@ -31,17 +33,34 @@ pub(super) async fn submit(handle: &Handle, change: Change) -> Result<()> {
         })
 }
 
+/// All of the status that a caller is told who is no member.
+fn duty_of(map: &Map) -> Status {
+    let (duty, round) = match map.duty {
+        Duty::Speaking => (handover::Duty::Speaking, 0),
+        Duty::Offered(_, round) => (handover::Duty::Offered, round),
+        Duty::Paused { round, .. } => (handover::Duty::Paused, round),
+        Duty::Released(_) => (handover::Duty::Released, 0),
+        Duty::Shadow => (handover::Duty::Shadow, 0),
+        Duty::Following(..) => (handover::Duty::Following, 0),
+    };
+    Status {
+        duty: duty.into(),
+        attempt: map.duty.attempt(),
+        round,
+        ..Status::default()
+    }
+}
+
 impl Service {
+    pub(super) async fn duty(&self) -> Result<Reply> {
+        Ok(Reply {
+            status: Some(duty_of(&self.proved().await?.1)),
+            ..Reply::default()
+        })
+    }
+
     pub(super) async fn status(&self) -> Result<Reply> {
         let ((status, map), (_, config)) = (self.proved().await?, self.view().await?);
-        let (duty, round) = match map.duty {
-            Duty::Speaking => (handover::Duty::Speaking, 0),
-            Duty::Offered(_, round) => (handover::Duty::Offered, round),
-            Duty::Paused { round, .. } => (handover::Duty::Paused, round),
-            Duty::Released(_) => (handover::Duty::Released, 0),
-            Duty::Shadow => (handover::Duty::Shadow, 0),
-            Duty::Following(..) => (handover::Duty::Following, 0),
-        };
         let node = |it: &config::Node| handover::Node {
             name: it.name.clone(),
             address: it.address.to_string(),
@@ -58,15 +77,13 @@ impl Service {
             cluster: status.cluster.to_string(),
             release: crate::VERSION.to_owned(),
             protocol: crate::links::PROTOCOL_VERSION,
-            duty: duty.into(),
-            attempt: map.duty.attempt(),
-            round,
             nodes: config.nodes.iter().map(node).collect(),
             configuration_version: map.settings_version,
             obstacles: obstacles(&status, &map, &config),
             is_routed: config.steering.mode == config::Mode::Routed,
-            last_offer: if self.is_member { map.last_offer } else { 0 },
-            bfd_key: if self.is_member { map.bfd_key } else { 0 },
+            last_offer: map.last_offer,
+            bfd_key: map.bfd_key,
+            ..duty_of(&map)
         };
         Ok(Reply {
             status: Some(status),
@@ -140,13 +157,21 @@ fn obstacles(status: &cluster::Status, map: &Map, config: &config::Config) -> Ve
 }
 
 /// Every node does this, and the first to be heard counts.
-pub(super) async fn watch(handle: Handle, tls: Rc<Tls>) {
+pub(crate) async fn watch(handle: Handle, tls: Rc<Tls>, asked_at: Rc<Cell<Instant>>) {
     let (mut known, mut since, mut source) = (Duty::Speaking, Instant::now(), None);
     loop {
         sleep(WATCH_INTERVAL).await;
-        let Some(map) = handle.status().await.ok().and_then(|it| it.map) else {
+        let Ok(cluster::Status {
+            map: Some(map),
+            ready,
+            ..
+        }) = handle.status().await
+        else {
             continue;
         };
+        if !ready {
+            asked_at.set(Instant::now());
+        }
         if map.duty != known {
             log_change(&known, &map.duty);
             (known, since, source) = (map.duty.clone(), Instant::now(), None);
@@ -158,6 +183,11 @@ pub(super) async fn watch(handle: Handle, tls: Rc<Tls>) {
             } if since.elapsed().as_millis() >= longest_ms.into() => {
                 warn!("the pause for an upgrade has taken too long, so this cluster goes on");
                 DutyStep::Resume(round)
+            }
+            Duty::Offered(..) if since.max(asked_at.get()).elapsed() >= ABANDONED_AFTER => {
+                warn!("`stratus upgrade` has fallen silent, so its copy of the routes ends");
+                asked_at.set(Instant::now());
+                DutyStep::Withdraw
             }
             Duty::Released(_) if since.elapsed() >= FORGET_AFTER && map.has_sessions() => {
                 DutyStep::Forget

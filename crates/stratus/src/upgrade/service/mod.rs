@@ -5,7 +5,7 @@ mod duty;
 mod routes;
 mod sessions;
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use cluster::{Attempt, Map};
 use config::Config;
@@ -16,6 +16,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+pub(crate) use self::duty::watch;
 use super::channel;
 use crate::{
     handle::Handle,
@@ -27,6 +28,8 @@ const POLL: Duration = Duration::from_millis(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A command that hangs must not have the Loc-RIB list its changes for ever.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// A proof for every request would lengthen the pause.
+const PROOF_LASTS: Duration = Duration::from_secs(1);
 /// All that another cluster's node may ask is short.
 const STRANGER_BYTES: usize = 1 << 10;
 
@@ -36,8 +39,9 @@ struct Service {
     tls: Rc<Tls>,
     attempt: Attempt,
     serial: u64,
-    /// The caller has the key of one of this cluster's nodes, and not just any from its authority.
-    is_member: bool,
+    proved_at: Option<Instant>,
+    /// When a command last asked this node anything, on any connection.
+    asked_at: Rc<Cell<Instant>>,
     digester: Option<Digester>,
 }
 
@@ -48,7 +52,8 @@ pub(crate) fn start(
 ) -> std::io::Result<()> {
     crate::spawn("upgrade", move || {
         let (tasks, tls) = (tokio::task::LocalSet::new(), Rc::new(tls));
-        tasks.spawn_local(duty::watch(handle.clone(), tls.clone()));
+        let asked_at = Rc::new(Cell::new(Instant::now()));
+        tasks.spawn_local(watch(handle.clone(), tls.clone(), asked_at.clone()));
         tasks.block_on(&crate::runtime::runtime()?, async {
             while let Some(stream) = callers.recv().await {
                 let (handle, tls) = (handle.clone(), tls.clone());
@@ -57,7 +62,8 @@ pub(crate) fn start(
                     tls,
                     attempt: 0,
                     serial: 0,
-                    is_member: false,
+                    proved_at: None,
+                    asked_at: asked_at.clone(),
                     digester: None,
                 };
                 tokio::task::spawn_local(service.serve(stream));
@@ -69,38 +75,60 @@ pub(crate) fn start(
 
 impl Service {
     async fn serve(mut self, mut stream: Stream) -> anyhow::Result<()> {
-        let settings = self.handle.status().await?.settings;
-        self.is_member = settings
-            .nodes
-            .iter()
-            .any(|it| links::is_named(&stream, &it.name));
-        let most_bytes = if self.is_member {
-            handover::LONGEST_MESSAGE_BYTES
-        } else {
-            STRANGER_BYTES
+        let most_bytes = match self.is_listed(&stream).await? {
+            true => handover::LONGEST_MESSAGE_BYTES,
+            false => STRANGER_BYTES,
         };
         loop {
             let request: Request =
                 timeout(LONGEST_SILENCE, channel::receive(&mut stream, most_bytes)).await??;
             (self.attempt, self.serial) = (request.attempt, request.serial);
-            channel::send(
-                &mut stream,
-                &Reply::from(self.answer(request.question).await),
-            )
-            .await?;
+            let reply = self.answer(&stream, request.question).await;
+            channel::send(&mut stream, &Reply::from(reply)).await?;
         }
     }
 
-    async fn answer(&mut self, question: Option<Question>) -> Result<Reply> {
-        match question.ok_or_else(|| refused("this release does not know the request"))? {
+    /// Whether the caller has the key of one of this cluster's nodes, as far as this node knows.
+    async fn is_listed(&self, caller: &Stream) -> Result<bool> {
+        let settings = self.handle.status().await.map_err(failed)?.settings;
+        Ok((settings.nodes.iter()).any(|it| links::is_named(caller, &it.name)))
+    }
+
+    /// A removed node's rights end with its removal, so they are judged for each request, and again for its reply.
+    async fn answer(&mut self, caller: &Stream, question: Option<Question>) -> Result<Reply> {
+        let question = question.ok_or_else(|| refused("this release does not know the request"))?;
+        // A node that is cut off, or has just started from an old disk, may have missed the removal.
+        if self.proved_at.is_none_or(|it| it.elapsed() >= PROOF_LASTS) {
+            let asked = Instant::now();
+            self.proved().await?;
+            self.proved_at = Some(asked);
+        }
+        if !self.is_listed(caller).await? {
+            return self.answer_stranger(question).await;
+        }
+        if self.attempt != 0 {
+            self.asked_at.set(Instant::now());
+        }
+        let reply = self.answer_member(question).await;
+        match self.is_listed(caller).await? {
+            true => reply,
+            false => Err(refused(super::NO_MEMBER)),
+        }
+    }
+
+    /// Any certificate of the authority may be that of a shadow's node, which must learn how a pause has ended.
+    async fn answer_stranger(&self, question: Question) -> Result<Reply> {
+        match question {
+            Question::Status(_) => self.duty().await,
+            Question::Step(it) if it.kind() == Kind::Confirm => self.step(it).await,
+            _ => Err(refused(super::NO_MEMBER)),
+        }
+    }
+
+    async fn answer_member(&mut self, question: Question) -> Result<Reply> {
+        match question {
             Question::Status(_) => self.status().await,
-            Question::Step(it) if self.is_member || it.kind() == Kind::Confirm => {
-                self.step(it).await
-            }
-            _ if !self.is_member => Err(refused(
-                "the caller's certificate is not that of one of this cluster's nodes",
-            )),
-            Question::Step(_) => unreachable!("a member's step is taken above"),
+            Question::Step(it) => self.step(it).await,
             Question::GetConfiguration(_) => self.configuration().await,
             Question::SetConfiguration(it) => self.configure(it).await,
             Question::Locate(it) => self.locate(&it.peers).await,
