@@ -41,6 +41,7 @@ tests:
       - { series: 'stratus_nodes_in_service{job="stratus",instance="b"}', values: 3x50 }
       - { series: 'stratus_way_broken_seconds{job="stratus",instance="b",from="a",ip="4",via="segment"}', values: 0+15x50 }
       - { series: 'stratus_detoured_sessions{job="stratus",instance="b"}', values: 1x50 }
+      - { series: 'stratus_config_unsaved{job="stratus",instance="b"}', values: 1x50 }
       - { series: 'stratus_nodes_limited{job="stratus",instance="b"}', values: 1x50 }
       - { series: 'stratus_degraded{job="stratus",instance="b"}', values: 1x50 }
       - { series: 'stratus_failures_tolerated{job="stratus",instance="b"}', values: 0x50 }
@@ -73,6 +74,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="StratusNoMajority"}', value: 1 }
           - { labels: '{alertname="StratusDegraded"}', value: 1 }
+          - { labels: '{alertname="StratusCannotSave"}', value: 1 }
           - { labels: '{alertname="StratusNodeUnreachable"}', value: 1 }
           - { labels: '{alertname="StratusNodeOutOfService"}', value: 1 }
           - { labels: '{alertname="StratusNodeCutOffFromPeers"}', value: 1 }

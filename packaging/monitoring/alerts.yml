@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "The cluster is degraded. Further failures that it can take: {{ $value }}"
           runbook: docs/runbook.md#degraded
+      - alert: StratusCannotSave
+        expr: stratus_config_unsaved == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot save the configuration"
+          runbook: docs/runbook.md#degraded
       - alert: StratusNodeUnreachable
         expr: up{job="stratus"} == 0
         for: 1m

@@ -12,7 +12,7 @@ use crate::settings::Settings;
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Replaces the configuration. Done once a majority has it on disk.
+    /// Replaces the configuration. Done once a majority has it on disk, and so has every node in service whose disk works.
     Configure {
         /// The new configuration.
         settings: Settings,

@@ -40,4 +40,6 @@ pub(crate) enum Hold {
     Superseded,
     /// The cluster is new, and lacks changes that this node's disk has.
     HasNewer,
+    /// The same for the disk of a node that the cluster does not list.
+    Outdated,
 }

@@ -34,7 +34,7 @@ mod settings;
 mod speed;
 mod timing;
 
-pub use api::{Event, Output, Progress, ProofId, Request, Setup, Status};
+pub use api::{Clearance, Event, Output, Progress, ProofId, Request, Setup, Status};
 pub use change::{Change, Refusal, Ticket};
 pub use duty::{Attempt, Duty, DutyStep};
 pub use health::{Answers, Fault, LinkStats, PathEvidence, PeerPath, PeerPaths, Role};

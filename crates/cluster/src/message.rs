@@ -74,6 +74,8 @@ pub(crate) enum Message {
     /// To each of [`Heartbeat::suspects`].
     Ping,
     Pong,
+    /// To a node that is no member: "This cluster was created from an earlier record than your disk has."
+    Outdated,
 }
 
 /// The answer to a [`Message::Poll`].
@@ -184,6 +186,7 @@ impl Message {
             | Message::ReadIndex(_)
             | Message::Ping
             | Message::Pong
+            | Message::Outdated
             | Message::PreVote
             | Message::PreVoteReply(_)
             | Message::Nominate { .. } => Lane::Heartbeat,

@@ -1,6 +1,6 @@
 //! The configuration, as far as the cluster must understand it.
 
-use ids::NodeId;
+use ids::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::timing::Timing;
@@ -70,6 +70,9 @@ pub struct NodeSettings {
     /// Its failure zone.
     pub zone: Option<String>,
 }
+
+/// A record of some cluster. Those of formats 1 to 4 have no id.
+pub(crate) type Position = (Option<ClusterId>, Stamp);
 
 /// Orders the records of one cluster. Versions cannot: two generations may each have a version 5, only one confirmed.
 ///

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::addresses::WrongAddress;
 
+const UP: &str = "up";
+/// The saved state of such a node is no backup.
+const UNSAVED: &str = "unsaved";
+const CANNOT_SAVE: &str = "it has not saved the configuration, as its disk is full, faulty or slow";
+
 /// Who is in service, and who holds what.
 #[allow(missing_docs)]
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -20,7 +25,7 @@ pub struct Cluster {
     /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
     #[serde(default)]
     pub duty: String,
-    /// A configured node is out of service or has a wrong address, or some sessions lack a standby.
+    /// A configured node is out of service, cannot save or has a wrong address, or some sessions lack a standby.
     pub degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.
     pub failures_tolerated: usize,
@@ -28,7 +33,7 @@ pub struct Cluster {
     #[serde(default)]
     pub doubts: Vec<String>,
     pub config_version: u64,
-    /// Added nodes that are in service, but count towards no majority yet.
+    /// Added nodes that run, but count towards no majority yet, and so take no work.
     #[serde(default)]
     pub non_voters: Vec<String>,
     /// While there are any, a node that restarts may not rejoin, so no failure counts as tolerated.
@@ -42,7 +47,7 @@ pub struct Cluster {
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub struct Node {
     pub name: String,
-    /// "up", "down", "joining", "draining" or "drained".
+    /// "up", "down", "joining", "draining" or "drained", or "unsaved" if it is up but cannot save.
     pub state: String,
     /// Why it is down, or why it is up but has lost its doors or its sessions.
     pub fault: Option<String>,
@@ -72,6 +77,18 @@ pub struct Node {
 }
 
 impl Node {
+    /// Whether it is in service, and not being drained.
+    pub fn takes_work(&self) -> bool {
+        [UP, UNSAVED].contains(&&*self.state)
+    }
+
+    fn note_faulty_disk(&mut self) {
+        self.fault.get_or_insert(CANNOT_SAVE.into());
+        if self.takes_work() {
+            self.state = UNSAVED.into();
+        }
+    }
+
     /// For one that is drained or down. One that is down may only be cut off, and come back.
     pub fn why_not_to_stop(&self) -> Option<String> {
         let (name, reason) = (&self.name, self.needed.as_ref()?);
@@ -106,9 +123,10 @@ pub fn name_of(map: &Map, node: NodeId) -> String {
     known.unwrap_or_else(|| format!("{node:?}"))
 }
 
-/// What the operator is told. The log's own figures know nothing of addresses.
-pub fn reported(redundancy: &Redundancy, wrong_addresses: &[WrongAddress]) -> Redundancy {
-    let mut reported = redundancy.clone();
+/// What the operator is told. The log's own figures know nothing of disks and addresses.
+pub fn reported(status: &Status, wrong_addresses: &[WrongAddress]) -> Redundancy {
+    let mut reported = Redundancy::clone(&status.redundancy);
+    reported.degraded |= !status.faulty_disks.is_empty();
     if !wrong_addresses.is_empty() {
         (reported.degraded, reported.failures_tolerated) = (true, 0);
     }
@@ -117,7 +135,7 @@ pub fn reported(redundancy: &Redundancy, wrong_addresses: &[WrongAddress]) -> Re
 
 /// The cluster, as the node with this `status` sees it.
 pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) -> Cluster {
-    let redundancy = reported(&status.redundancy, &wrong_addresses);
+    let redundancy = reported(status, &wrong_addresses);
     let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
     let with_plans = |&id: &NodeId| Node {
         fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))
@@ -133,6 +151,9 @@ pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) 
         ..node(map, id)
     };
     let mut nodes: Vec<Node> = map.nodes.keys().map(with_plans).collect();
+    let has_faulty_disk = |it: &&mut Node| status.faulty_disks.contains(&NodeId::of(&it.name));
+    (nodes.iter_mut().filter(has_faulty_disk)).for_each(Node::note_faulty_disk);
+    let has_run = |name: &str| map.nodes[&NodeId::of(name)].incarnation.is_some();
     // So that n10 comes after n9.
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
     Cluster {
@@ -145,7 +166,7 @@ pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) 
         doubts: redundancy.doubts.clone(),
         config_version: map.settings_version,
         non_voters: (map.settings.nodes.iter().map(|it| it.name.clone()))
-            .filter(|it| map.tenure(NodeId::of(it)).is_some() && !status.voters.contains(it))
+            .filter(|it| has_run(it) && !status.voters.contains(it))
             .collect(),
         wrong_addresses,
         nodes,

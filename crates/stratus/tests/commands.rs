@@ -125,3 +125,16 @@ fn a_dump_to_a_descriptor_keeps_what_its_file_has() {
         assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
     }
 }
+
+/// Bug 977.
+#[test]
+fn a_rollback_succeeds_only_if_it_was_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    for unsaved in [false, true] {
+        let outcome = json!({"version": 3, "revision": "3-ab", "applied": true, "unsaved": unsaved, "underway": false,
+            "diff": config::Diff::default(), "overwrites": []});
+        let (words, answers) = (["config", "rollback"], vec![json!([]), outcome]);
+        let done = run(folder.path(), &words, answers, Stdio::piped());
+        assert_eq!(done.status.success(), !unsaved, "{done:?}");
+    }
+}

@@ -66,6 +66,18 @@ struct Upload {
 }
 
 impl PendingSubmission {
+    /// A backup may be taken on any node that is up, as soon as a change is confirmed.
+    fn awaits_a_disk(&self, state: &State, local: &Local) -> bool {
+        let stamp = match (&self.stage, &self.submission.change) {
+            // Peers may be waiting for a step of an upgrade.
+            (_, Change::CheckDisks | Change::Duty(..)) => return false,
+            (&Stage::Saving(stamp), _) => stamp,
+            _ => state.stamp,
+        };
+        let is_saving = |node| !local.has_saved(node, stamp) && !local.has_faulty_disk(node);
+        state.map.in_service().any(is_saving)
+    }
+
     /// What is known of a submission that has waited too long.
     fn failure(&self) -> Refusal {
         match (&self.stage, &self.submission.change) {
@@ -265,10 +277,11 @@ impl Requests {
     /// Answers the submissions that are confirmed, or have waited too long.
     pub(crate) fn conclude_submissions(&mut self, state: Option<&State>, local: &mut Local) {
         while let Some(first) = self.submissions.front_mut() {
-            let result = match state.is_some_and(|it| first.stage.is_saved(it, local)) {
-                true => Ok(()),
-                false if local.now() >= first.expires => Err(first.failure()),
-                false => return,
+            let has_expired = local.now() >= first.expires;
+            let result = match state.filter(|it| first.stage.is_saved(it, local)) {
+                Some(state) if has_expired || !first.awaits_a_disk(state, local) => Ok(()),
+                None if has_expired => Err(first.failure()),
+                _ => return,
             };
             local.output.push_back(Output::Done {
                 ticket: first.submission.ticket,

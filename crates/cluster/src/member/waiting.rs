@@ -8,6 +8,9 @@ use crate::safety::bootstrap::{self, Lack};
 use crate::settings::Stamp;
 
 const RECOVER: &str = "`stratus cluster recover --without`";
+pub(super) const OUTDATED: &str = "a node that this cluster does not list has saved a newer \
+    configuration than the cluster was created from; stop all nodes, and repeat the command that \
+    created it on the node that says so";
 
 /// A sentence that goes on from the node's name. None if it is in a generation, and merely cut off from most nodes.
 pub(super) fn why(local: &Local) -> Option<String> {
@@ -43,6 +46,7 @@ pub(super) fn why(local: &Local) -> Option<String> {
              one; stop all nodes, and repeat the command that created it, either here and from \
              this node's `state`, or with --discard-newer"
         ),
+        (Some(Hold::Outdated), _) => format!("waits, as {OUTDATED}"),
         _ if hears_a_leader => "is joining the cluster".into(),
         (Some(Hold::Superseded), _) => {
             "has been removed, or its name has moved to another address, say the members of its \
@@ -74,7 +78,7 @@ pub(super) fn why(local: &Local) -> Option<String> {
         (_, Err(Lack::Standalone)) => format!(
             "waits, as its disk says that the cluster is only {heard}, and that node's file does \
              not; start any other node; if all run, or there is none, put `standalone = true` under \
-             [cluster] in that file, and delete it again once added nodes have joined"
+             [cluster] in that file, and if nodes have been added, delete it again once that node serves"
         ),
         (_, Ok(())) => "is forming the cluster".into(),
     })

@@ -16,7 +16,7 @@ use crate::Duty;
 use crate::releases::Releases;
 use crate::safety::old_formats::{self, OldRecord};
 use crate::safety::voters::Voters;
-use crate::settings::{Settings, Stamp};
+use crate::settings::{Position, Settings, Stamp};
 
 /// Seeds the checksum. A later release may add to the end of this format, and keep the number.
 const FORMAT: u64 = 5;
@@ -26,9 +26,6 @@ const SILENT_FORMAT: u64 = 6;
 const LAST_FORMAT: u64 = 32;
 /// The version of a configuration that came from the file and was never changed.
 pub(super) const FROM_FILE: u64 = 1;
-
-/// A record of some cluster. Those of formats 1 to 4 have no id.
-type Position = (Option<ClusterId>, Stamp);
 
 /// Which cluster a record is of, and what that was created from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,7 +96,7 @@ impl Record {
     }
 
     /// The record whose confirmed changes this one has. A cluster has none of its own until it is established.
-    fn position(&self) -> Option<Position> {
+    pub(super) fn position(&self) -> Option<Position> {
         match self.identity.cluster.is_some() && self.stamp.is_first() {
             true => self.identity.source,
             false => Some((self.identity.cluster, self.stamp)),
@@ -112,6 +109,12 @@ impl Record {
             (self.position()).is_some_and(|own| own.0 == cluster && !stamp.outranks(own.1))
         };
         self.stamp.is_first() && !self.identity.discards_newer && !old.position().is_none_or(covers)
+    }
+
+    /// Whether its cluster was created from an earlier record than that one, and was not meant to be.
+    pub(crate) fn has_missed(&self, (cluster, stamp): Position) -> bool {
+        let is_earlier = |source: Position| source.0 == cluster && stamp.outranks(source.1);
+        !self.identity.discards_newer && self.identity.source.is_some_and(is_earlier)
     }
 
     /// Whether the two carry on different clusters, so that neither is the newer.

@@ -46,6 +46,11 @@ impl Voters {
         self.lists().any(|it| it.contains_key(&node))
     }
 
+    /// The same, but an added node counts only once the voters before it have saved that it does.
+    pub(crate) fn has_admitted(&self, node: NodeId) -> bool {
+        self.lists().last().is_some_and(|it| it.contains_key(&node))
+    }
+
     pub(crate) fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
     }

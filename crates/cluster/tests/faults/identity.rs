@@ -391,9 +391,9 @@ fn a_lone_node_starts_only_with_its_line_and_takes_no_second_voter_while_it_has_
     (0..3).for_each(|node| waits_with(&world, node, "standalone = true"));
     for (is_standalone, voters) in [(true, 1), (false, 3)] {
         world.process(0).member.set_standalone(is_standalone);
-        world.settle();
-        world.run(ms(1000));
+        world.run(ms(10_000));
         assert_eq!(world.status(0).voters.len(), voters);
+        assert!((0..3).all(|node| world.status(node).ready == (node < voters)));
         assert_eq!(world.status(0).redundancy.degraded, is_standalone);
     }
 }
@@ -458,4 +458,33 @@ fn a_survivor_with_a_bench_disk_is_not_called_the_newer_one() {
     world.recover(&[0, 1]);
     assert!(has_one_generation_after_a_while(&mut world));
     waits_with(&world, 1, "move its `state` aside");
+}
+
+/// Bug 979.
+#[test]
+fn a_recovery_from_before_a_growth_is_refused_by_a_survivor_that_it_does_not_list() {
+    for is_late in [false, true] {
+        let mut world = cluster_of(3, 4);
+        world.kill(0);
+        world.file = settings(0..4, "grown");
+        world.settle();
+        world.configure(1, world.file.clone()).unwrap();
+        world.start(3);
+        world.settle();
+        (1..4).for_each(|node| world.kill(node));
+        world.recover(&[0]);
+        world.run(ms(if is_late { 5000 } else { 500 }));
+        world.machines[3].cluster = world.machines[0].cluster;
+        world.file = settings([0, 3], "survivors");
+        world.start(3);
+        world.run(ms(15_000));
+        waits_with(&world, 3, "has saved a newer configuration");
+        match is_late {
+            true => world.machines[0].disk = None,
+            false => waits_with(&world, 0, "has saved a newer configuration"),
+        }
+        world.recover(&[3, 0]);
+        world.settle();
+        assert_eq!(world.map(0).settings.text, "grown");
+    }
 }

@@ -20,6 +20,7 @@ mod proofs;
 mod said;
 mod storm;
 mod suspension;
+mod voters;
 mod waits;
 mod witnesses;
 mod worker;

@@ -3,11 +3,13 @@
 mod addresses;
 mod answers;
 mod current;
+mod disks;
 mod identity;
 mod loss_guard;
 mod room;
 mod showing;
 mod stories;
+mod upgrade;
 mod waiting;
 
 use axum::extract::{Path, Query, State};

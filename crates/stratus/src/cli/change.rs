@@ -151,7 +151,7 @@ fn report(
     )
 }
 
-/// Fails if the node `has_waited` for the change in vain, so that a script takes no further step.
+/// Fails if the change is not saved, or the node `has_waited` for it in vain, so that a script takes no further step.
 pub(super) fn show(
     api: &Connection,
     outcome: &Outcome,
@@ -159,6 +159,12 @@ pub(super) fn show(
     has_waited: bool,
 ) -> anyhow::Result<()> {
     let printed = api.print(outcome, |done| text::outcome(done) + warning);
+    anyhow::ensure!(
+        !outcome.unsaved,
+        "version {} is in force, but not saved. The nodes keep trying, and have saved it once \
+         `stratus wait --redundant` returns",
+        outcome.version
+    );
     anyhow::ensure!(
         !(has_waited && outcome.underway),
         "version {} is in force, but has not reached every prefix in time; take no step \

@@ -66,7 +66,7 @@ pub(super) fn summary(summary: &Summary) -> String {
     let up = cluster
         .nodes
         .iter()
-        .filter(|node| node.state == "up")
+        .filter(|node| node.takes_work())
         .count();
     let mut text = format!(
         "Router {router_id}, AS {asn}, configuration version {}\n\
@@ -110,8 +110,8 @@ pub(super) fn summary(summary: &Summary) -> String {
     }
     for node in &cluster.non_voters {
         text += &format!(
-            "No voter: {node} counts towards no majority until it has saved the configuration, and \
-             the first node's file no longer says `standalone = true`\n"
+            "No voter: {node} counts towards no majority, and takes no work, until it has saved the \
+             configuration, and the first node's file no longer says `standalone = true`\n"
         );
     }
     for file in &summary.kept_files {

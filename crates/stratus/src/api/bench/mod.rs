@@ -165,7 +165,7 @@ impl Bench {
         tasks.spawn(events::spread(api.clone()));
         tasks.spawn(peers::lags::learn_on_return(api.clone()));
         self.machines[n].process = Some(Process {
-            member: Member::new(member, now()),
+            member: control::new_member(member, now()),
             worker: Worker::new(worker, now()),
             api,
             control_letters,

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use cluster::{Change, Map, NodeId, Refusal};
+use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
 use control::addresses::kept_by_rollback;
@@ -31,8 +31,9 @@ use super::configuration::identity::require_fitting;
 use super::configuration::parsing::{Age, aside, read_aside};
 use super::configuration::preview::MOST_LOSS_PERCENT;
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
-use super::{Api, Failure, Reply, audit, lock, now};
+use super::{Api, Failure, Reply, View, audit, lock, now};
 use crate::clock::history_entry;
+use crate::handle::STATUS_POLL;
 
 impl Api {
     pub(super) fn running(&self, map: &Map) -> Result<Arc<Running>, Failure> {
@@ -101,7 +102,8 @@ impl Api {
             }
             result => result?,
         }
-        audit::note_result(format!("version {}", outcome.version));
+        let caveat = if outcome.unsaved { ", NOT SAVED" } else { "" };
+        audit::note_result(format!("version {}{caveat}", outcome.version));
         Ok(outcome)
     }
 
@@ -268,28 +270,32 @@ pub(super) async fn confirm(
 }
 
 /// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the
-/// others try too, and the log takes only the first.
+/// others try too, and the log takes only the first. A cluster that has just formed serves no peer before that.
 pub(super) async fn roll_back_when_due(api: Api) {
     let timer = Mutex::new(RollbackTimer::new(NodeId::of(&api.handle.name)));
-    let attempt = async || {
-        let view = api.glance().await?;
-        let running = api.running(&view.map).ok()?;
-        let is_due = view.time_left(&running)?.is_zero()
-            && lock(&timer).is_my_turn(
-                running.version,
-                view.status.leader,
-                view.map.in_service(),
-                now(),
-            );
-        if !is_due {
-            return None;
+    let attempt = async |view: View| {
+        let running = api.running(&view.map)?;
+        let (leader, serving) = (view.status.leader, || view.map.in_service());
+        if view.time_left(&running) != Some(Duration::ZERO) {
+            let clearance = Clearance::of(&view.map);
+            if serving().next().is_none() {
+                (api.handle
+                    .on_member(move |it, _| it.set_clearance(clearance)))
+                .await?;
+            }
+        } else if lock(&timer).is_my_turn(running.version, leader, serving(), now()) {
+            _ = api.undo(&running).await?;
         }
-        api.undo(&running).await.err()
+        Ok::<_, Failure>(serving().next().map_or(STATUS_POLL, |_| RETRY_AFTER))
     };
     loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        if let Some(error) = attempt().await {
-            warn!(%error, "cannot roll the configuration back yet");
-        }
+        let pause = match api.glance().await {
+            Some(view) => attempt(view).await.unwrap_or_else(|error| {
+                warn!(%error, "cannot roll the configuration back yet");
+                RETRY_AFTER
+            }),
+            None => STATUS_POLL,
+        };
+        tokio::time::sleep(pause).await;
     }
 }

@@ -58,7 +58,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
     membership(&mut text, &status, me);
     if let Some(map) = status.map.as_ref().filter(|_| status.has_majority) {
         placement(&mut text, map, me, &peers);
-        let reported = control::nodes::reported(&status.redundancy, &api.wrong_addresses(map)?);
+        let reported = control::nodes::reported(&status, &api.wrong_addresses(map)?);
         redundancy(&mut text, &reported);
         api.outside_metrics(&mut text, map).await?;
     }
@@ -81,6 +81,7 @@ fn membership(text: &mut Text, status: &Status, me: NodeId) {
         ("has_majority", status.has_majority.into(), "Whether it is in touch with a majority"),
         ("leader", (status.leader == Some(me)).into(), "Whether it leads the cluster's Raft log"),
         ("settled", status.settled.into(), "Whether nothing is left to copy or move, and no node is suspect"),
+        ("config_unsaved", status.faulty_disks.contains(&me).into(), "Whether its disk lacks the configuration in force, as saves fail or take too long"),
         ("link_paths_failed", crate::links::failed_paths() as u64, "The nodes that it hears on only one of two paths"),
     ]);
 }
@@ -109,7 +110,7 @@ fn links(text: &mut Text, status: &Status, map: &Map, me: NodeId) {
 #[rustfmt::skip]
 fn redundancy(text: &mut Text, redundancy: &Redundancy) {
     text.table(&[
-        ("degraded", redundancy.degraded.into(), "Whether a node is out of service or limited, or sessions lack a copy"),
+        ("degraded", redundancy.degraded.into(), "Whether a node is out of service, limited or unable to save, or sessions lack a copy"),
         ("failures_tolerated", redundancy.failures_tolerated as u64, "How many more nodes may fail at once with no session lost"),
     ]);
 }

@@ -1,0 +1,53 @@
+//! What a cluster does by itself in an upgrade, and what it answers while it is silent.
+
+use std::{cell::Cell, rc::Rc};
+
+use ::cluster::{Change, Duty, DutyStep};
+
+use super::*;
+
+const ATTEMPT: u64 = 7;
+
+async fn step(bench: &mut Bench, step: DutyStep) {
+    let (api, change) = (bench.api(0), Change::Duty(ATTEMPT, step));
+    bench
+        .serve(api.handle.submit(change))
+        .await
+        .unwrap()
+        .unwrap();
+}
+
+async fn offered(nodes: usize) -> Bench {
+    let mut bench = Bench::running(nodes).await;
+    let last_offer = bench.status(0).map.unwrap().last_offer;
+    step(&mut bench, DutyStep::Offer(last_offer)).await;
+    bench
+}
+
+/// Bug 986.
+#[tokio::test(start_paused = true)]
+async fn an_offer_lasts_only_as_long_as_its_command() {
+    let (mut bench, folder) = (offered(3).await, tempfile::tempdir().unwrap());
+    crate::init::make_certificates(folder.path(), [("n0", vec![])].into_iter()).unwrap();
+    let tls = Rc::new(crate::links::Tls::load(folder.path(), "n0").unwrap());
+    let (handle, asked_at) = (
+        bench.api(0).handle.clone(),
+        Rc::new(Cell::new(Instant::now())),
+    );
+    let duty_after = async |seconds| {
+        asked_at.set(Instant::now());
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        handle.status().await.unwrap().map.unwrap().duty.clone()
+    };
+    let both = async {
+        tokio::select! {
+            () = crate::upgrade::service::watch(handle.clone(), tls, asked_at.clone()) => unreachable!(),
+            all = async { [duty_after(40).await, duty_after(40).await, duty_after(62).await] } => all,
+        }
+    };
+    let offered = Duty::Offered(ATTEMPT, 0);
+    assert_eq!(
+        bench.serve(both).await,
+        [offered.clone(), offered, Duty::Speaking]
+    );
+}
