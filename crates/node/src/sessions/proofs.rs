@@ -1,8 +1,9 @@
-//! Proof that this node is still in the majority, without which no table begins.
+//! Proof that this node is still in the majority, without which no peer's request is answered.
 //!
 //! A minority that has all copies of a slot commits its journal until its lease ends, and its
-//! Loc-RIB is no longer the cluster's (P5). So a session that is owed a first table or a refresh asks
-//! export for nothing until a proof has succeeded that began after that. A group has one under way at a time.
+//! Loc-RIB is no longer the cluster's (P5). So a session that is owed a first table, a refresh or what
+//! its memberships have changed asks export for nothing until a proof has succeeded that began after that.
+//! A group has one under way at a time.
 
 use std::time::Instant;
 

@@ -166,6 +166,14 @@ impl Holds {
         self.filters().all.iter().any(Option::is_some)
     }
 
+    /// Whether it holds routes under another filter than the present one.
+    pub fn is_changing_filter(&self) -> bool {
+        self.tables.iter().any(|table| {
+            let wanted = self.filters().wanted_in(table.family);
+            (table.ranges.views()).any(|it| !it.is_empty() && it.filter != wanted)
+        })
+    }
+
     /// The memory that its filters take.
     pub fn filter_bytes(&self) -> usize {
         (self.filters().all.iter().flatten().map(TargetFilter::bytes)).sum()

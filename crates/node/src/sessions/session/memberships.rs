@@ -20,9 +20,8 @@ const WANT_TIME: Duration = Duration::from_secs(1);
 pub(super) struct Memberships {
     /// The epoch below which they were dead, and their number, when the filter was made. None if some have changed since.
     made_of: Option<(RefreshEpoch, usize)>,
-    has_end_of_rib: bool,
     rests_until: Option<Instant>,
-    /// The number of the first want with the last filter, and when that was set.
+    /// The number of the first want with the last filter, and since when that want may go out.
     asked: Option<(u64, Instant)>,
 }
 
@@ -33,16 +32,12 @@ impl Memberships {
         if let Some(families) = families.filter(|it| it.contains(FAMILY))
             && let Some(proposals) = fsm.proposals()
         {
-            let mut holds = proposals.holds().clone();
-            holds.await_memberships(families);
-            proposals.move_views(holds);
-            proposals.note_holds();
+            proposals.change_due(|holds| holds.await_memberships(families));
         }
     }
 
     #[inline]
     pub(super) fn note(&mut self, update: &Update) {
-        self.has_end_of_rib |= update.end_of_rib == Some(FAMILY);
         let mut routes = update.withdrawn().chain(update.received().map(|it| it.1));
         if routes.any(|it| it.family() == FAMILY) {
             self.made_of = None;
@@ -76,8 +71,14 @@ impl Session {
         let (state, replica) = (&mut self.reader.memberships, &self.replica);
         let (holds, dead_below) = (self.fsm.proposed().holds(), self.reader.stale.dead_below());
         let count = replica.routes.live_len_of(FAMILY);
-        let is_complete =
-            state.has_end_of_rib || replica.clocks.age >= peer.group.rt_constrain.wait;
+        // Each filter needs a proof of its own, so a peer that kept changing its filter would never be answered.
+        if self.subscription.proof.is_some()
+            && let Some((_, since)) = &mut state.asked
+        {
+            *since = now;
+        }
+        let is_complete = self.reader.stale.get().whole.contains(FAMILY)
+            || replica.clocks.age >= peer.group.rt_constrain.wait;
         let ends_wait = is_complete && holds.awaits_memberships();
         let is_due = state.made_of != Some((dead_below[FAMILY], count))
             && state.rests_until.is_none_or(|it| it <= now)
@@ -87,16 +88,13 @@ impl Session {
         if !((ends_wait || is_due) && is_whole && holds.has_room_for_filter()) {
             return;
         }
-        let mut new = holds.clone();
-        new.set_filter(replica.routes.target_filter(dead_below), is_complete);
+        let filter = replica.routes.target_filter(dead_below);
         state.made_of = Some((dead_below[FAMILY], count));
         state.rests_until = Some(now + REST * count as u32);
-        if new != *holds
-            && let Some(proposals) = self.fsm.proposals()
+        if let Some(proposals) = self.fsm.proposals()
+            && proposals.change_due(|holds| holds.set_filter(filter, is_complete))
         {
             state.asked = Some((self.subscription.number + 1, now));
-            proposals.move_views(new);
-            proposals.note_holds();
         }
     }
 }

@@ -138,7 +138,7 @@ impl Session {
             && !self.reader.stale.is_sweeping(replica)
     }
 
-    /// Whether a table is to begin, and the node has yet to prove that it is in the majority.
+    /// Whether the peer has asked for something, and the node has yet to prove that it is in the majority.
     pub(crate) fn awaits_proof(&mut self, proofs: &mut Proofs) -> bool {
         self.subscription.awaits_proof(&mut self.fsm, proofs)
     }

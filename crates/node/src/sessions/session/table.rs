@@ -119,13 +119,10 @@ impl Session {
         if self.holds().withholds_end_of_rib() != (withheld != Withheld::Nothing)
             && let Some(proposals) = self.fsm.proposals()
         {
-            let mut holds = proposals.holds().clone();
-            match withheld {
+            proposals.change_due(|holds| match withheld {
                 Withheld::Nothing => holds.allow_end_of_rib(index),
                 _ => holds.withhold_end_of_rib(families.iter().filter(|&it| it != RtConstrain)),
-            }
-            proposals.move_views(holds);
-            proposals.note_holds();
+            });
         }
         let is_deferred = withheld == Withheld::Routes;
         if std::mem::replace(&mut self.subscription.is_deferred, is_deferred) != is_deferred {

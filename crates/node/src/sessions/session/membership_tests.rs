@@ -1,0 +1,96 @@
+//! When a session's memberships become its filter.
+
+use std::time::{Duration, Instant};
+
+use bgp::{Attributes, Dialect, Family, Membership, Opaque, Route};
+use config::Config;
+
+use super::tests::{CONFIG, taken_over_in};
+use super::{Session, memberships::Memberships};
+use crate::sessions::journal::Record;
+use crate::sessions::proofs::Proofs;
+
+fn dialect() -> Dialect {
+    Dialect {
+        families: [Family::Vpnv4, Family::RtConstrain].into_iter().collect(),
+        ..Dialect::default()
+    }
+}
+
+fn joining(targets: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    let route = |it| Route::<Opaque>::named(Membership::new(1, it, 64).unwrap().key(), 0);
+    let (routes, mut bytes) = (Vec::from_iter(targets.into_iter().map(route)), Vec::new());
+    let attrs = Attributes::new([10, 0, 0, 1].into()).to_bytes();
+    Route::announce(&mut bytes, &attrs, &routes, &dialect()).unwrap();
+    bytes
+}
+
+/// It has just been established.
+fn begun(now: Instant) -> Session {
+    let mut session = taken_over_in(dialect(), Vec::new(), now);
+    Memberships::begin(&mut session.fsm);
+    commit(&mut session);
+    session
+}
+
+fn commit(session: &mut Session) {
+    let (proposals, mut batch) = (session.fsm.proposals().unwrap(), Vec::new());
+    proposals.drain(session.replica.id, &mut batch, Some(usize::MAX), true);
+    batch
+        .into_iter()
+        .for_each(|(_, record)| session.replica.apply(record));
+}
+
+fn hear(session: &mut Session, input: Vec<u8>, now: Instant) {
+    session.replica.apply(Record::Input(input.into()));
+    let out = &mut crate::changes::Changes::new();
+    out.set_room(|_| usize::MAX);
+    session.parse(&mut Default::default(), Some(out), usize::MAX, now);
+    commit(session);
+}
+
+#[test]
+fn bug_900_a_membership_and_the_end_of_memberships_each_need_a_proof_of_the_majority() {
+    let (mut now, mut proofs) = (Instant::now(), Proofs::default());
+    let mut session = begun(now);
+    for input in [
+        Vec::new(),
+        joining([7]),
+        bgp::end_of_rib(Family::RtConstrain),
+    ] {
+        now += Duration::from_secs(2);
+        hear(&mut session, input, now);
+        session.follow_memberships(now);
+        assert!(session.awaits_proof(&mut proofs) && proofs.begin(now));
+        proofs.handle_proved(now);
+        assert!(!session.awaits_proof(&mut proofs));
+    }
+}
+
+#[test]
+fn changes_during_a_slow_proof_do_not_make_it_void() {
+    let (asked, mut proofs) = (Instant::now(), Proofs::default());
+    let mut session = begun(asked);
+    for second in 0..5 {
+        let now = asked + Duration::from_secs(second);
+        hear(&mut session, joining([second]), now);
+        session.follow_memberships(now);
+        assert!(session.awaits_proof(&mut proofs));
+        proofs.begin(now);
+    }
+    proofs.handle_proved(asked);
+    assert!(!session.awaits_proof(&mut proofs));
+}
+
+#[test]
+fn bug_908_the_end_of_memberships_moves_with_the_session() {
+    let now = Instant::now();
+    let mut session = begun(now);
+    hear(&mut session, bgp::end_of_rib(Family::RtConstrain), now);
+    let mut replica = session.replica;
+    replica.apply(Record::Fed(replica.parsed));
+    let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
+    assert!(session.holds().awaits_memberships());
+    session.follow_memberships(now);
+    assert!(!session.holds().awaits_memberships());
+}
