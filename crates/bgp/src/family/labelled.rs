@@ -12,7 +12,7 @@
 //! of RFC 3107 send stacks without the capability, and some repeat them in withdrawals. So an NLRI
 //! whose first label lacks the bit is read both ways, and [`Labelled::depth`] chooses.
 
-use super::{Codec, Family, Field, Flaw, OwnAttribute, Spec};
+use super::{Codec, Family, Field, Flaw, OwnAttribute, Spec, parts};
 use crate::{
     MOST_LABELS, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
     attributes::{
@@ -92,8 +92,8 @@ impl Labelled {
         (len <= most).then_some(len as u8)
     }
 
-    /// How many labels an NLRI has, and whether that is certain. None if no number fits its length.
-    fn depth(&self, bits: u8, body: &[u8], field: Field<'_>) -> Option<(usize, bool)> {
+    /// How many labels an NLRI has, and any other number that is as likely. None if no number fits its length.
+    fn depth(&self, bits: u8, body: &[u8], field: Field<'_>) -> Option<(usize, Option<usize>)> {
         let labels = body.as_chunks::<3>().0;
         let fits = |depth: &usize| self.prefix_len(bits, *depth).is_some();
         let to_bottom = labels.iter().position(|label| label[2] & 1 == 1);
@@ -102,21 +102,51 @@ impl Labelled {
             to_bottom.map(|at| at + 1).filter(fits),
         );
         let Some(stack) = stack.filter(|&depth| depth > 1 && one.is_some()) else {
-            return Some((one.or(stack)?, true));
+            return Some((one.or(stack)?, None));
         };
         if field.is_withdrawal && [WITHDRAWN, [0; 3]].contains(&labels[0]) {
-            return Some((1, true));
+            return Some((1, None));
         }
-        if self.rd_len == 0 || field.has_label_stacks && !field.is_withdrawal {
-            return Some((stack, true));
+        if field.has_label_stacks && !field.is_withdrawal {
+            return Some((stack, None));
         }
-        // The wrong reading seldom puts one of the three types of route distinguisher after the labels.
-        let has_known_rd = |depth: usize| matches!(body[3 * depth..], [0, 0..=2, ..]);
-        Some(match (has_known_rd(1), has_known_rd(stack)) {
-            (false, true) => (stack, true),
-            (true, false) => (1, true),
-            _ => (1, false),
-        })
+        Some(
+            match [1, stack].map(|it| self.is_plausible(bits, body, it)) {
+                [false, true] => (stack, None),
+                [true, true] | [false, false] if self.has_rd() => (1, Some(stack)),
+                // RFC 8277 sections 2.2 and 2.4.
+                _ => (1, None),
+            },
+        )
+    }
+
+    /// Whether so many labels are followed by one of the three types of route distinguisher, or else by
+    /// a prefix in the address space that networks use.
+    fn is_plausible(&self, bits: u8, body: &[u8], depth: usize) -> bool {
+        let rest = &body[3 * depth..];
+        match self.version {
+            _ if self.has_rd() => matches!(rest, [0, 0..=2, ..]),
+            // The default route, or one of its halves.
+            _ if self.prefix_len(bits, depth) <= Some(1) => true,
+            Family::Ipv4 => matches!(rest, [1..224, ..]),
+            _ => matches!(rest, [0x20..0x40 | 0xfc | 0xfd, ..]),
+        }
+    }
+
+    /// Appends the key of an NLRI that has so many labels, and returns those.
+    fn split<'a>(
+        &self,
+        (bits, body): (u8, &'a [u8]),
+        depth: usize,
+        key: &mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        let len = self.prefix_len(bits, depth)?;
+        let (labels, rest) = body.split_at(3 * depth);
+        let (rd, address) = rest.split_at(self.rd_len);
+        key.extend_from_slice(rd);
+        key.push(len);
+        parts::push_masked(key, address, len);
+        Some(labels)
     }
 
     fn key(rd: &[u8], prefix: Prefix) -> Vec<u8> {
@@ -135,25 +165,36 @@ impl Codec for Labelled {
     ) -> Result<OpaquePayload, Flaw> {
         let bits = reader.u8().ok_or(Flaw::Unbounded)?;
         let body = (reader.bytes(usize::from(bits).div_ceil(8))).ok_or(Flaw::Unbounded)?;
-        let (depth, is_certain) = self.depth(bits, body, field).ok_or(Flaw::Unbounded)?;
-        let len = self.prefix_len(bits, depth).ok_or(Flaw::Unbounded)?;
-        let (labels, rest) = body.split_at(3 * depth);
-        let (rd, address) = rest.split_at(self.rd_len);
-        key.extend_from_slice(rd);
-        key.push(len);
-        key.extend_from_slice(address);
-        if let (spare @ 1.., Some(last)) = (len % 8, key.last_mut()) {
-            *last &= !(0xff >> spare);
-        }
+        let (depth, other) = self.depth(bits, body, field).ok_or(Flaw::Unbounded)?;
+        let labels = (self.split((bits, body), depth, key)).ok_or(Flaw::Unbounded)?;
         if field.is_withdrawal {
             return Ok(OpaquePayload::default());
         }
-        (is_certain && depth <= MOST_LABELS.into())
+        (other.is_none() && depth <= MOST_LABELS.into())
             .then_some(())
             .ok_or(Flaw::BadPayload)?;
         // Without the bit, a router that follows RFC 3107 would read on for more labels.
         let (all_but_last, last) = labels.split_at(labels.len() - 1);
         OpaquePayload::of_parts(&[all_but_last, &[last[0] | 1]]).ok_or(Flaw::BadPayload)
+    }
+
+    fn read_otherwise(
+        &self,
+        nlri: &[u8],
+        field: Field<'_>,
+        key: &mut Vec<u8>,
+    ) -> Option<OpaquePayload> {
+        let (&bits, body) = nlri.split_first()?;
+        (!(field.is_withdrawal && body.starts_with(&WITHDRAWN))).then_some(())?;
+        let (depth, other) = self.depth(bits, body, field)?;
+        if let Some(other) = other {
+            self.split((bits, body), other, key)?;
+            return Some(OpaquePayload::default());
+        }
+        // It may repeat an announcement that was read as a stack.
+        let (announced, _) = self.depth(bits, body, field.as_announcement())?;
+        (announced != depth).then_some(())?;
+        OpaquePayload::new(self.split((bits, body), announced, key)?)
     }
 
     fn write(&self, key: &[u8], payload: &[u8], out: &mut Vec<u8>) {

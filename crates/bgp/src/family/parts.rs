@@ -96,6 +96,17 @@ pub(super) fn number(bytes: &[u8]) -> u64 {
     (bytes.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte))
 }
 
+/// Appends an address without its bits after the first `len`, which are irrelevant (RFC 4271 section 4.3).
+#[inline]
+pub(super) fn push_masked(key: &mut Vec<u8>, address: &[u8], len: u8) {
+    let (whole, rest) = address.split_at(address.len().min((len / 8).into()));
+    key.extend_from_slice(whole);
+    if let [partial, spare @ ..] = rest {
+        key.push(partial & !(0xff >> (len % 8)));
+        key.resize(key.len() + spare.len(), 0);
+    }
+}
+
 /// The IP address that is so long.
 pub(super) fn address(bytes: &[u8]) -> Option<IpAddr> {
     let ipv4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);

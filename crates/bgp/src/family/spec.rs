@@ -40,6 +40,14 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// The place of an announcement on the same session.
+    pub(crate) fn as_announcement(self) -> Self {
+        Field {
+            is_withdrawal: false,
+            ..self
+        }
+    }
+
     /// The value of another attribute of its UPDATE, which has not been checked.
     pub(crate) fn attribute(self, code: u8) -> Option<&'a [u8]> {
         (wire::each(self.attributes).find(|raw| raw.code == code)).map(|raw| raw.value)
@@ -93,13 +101,24 @@ pub(crate) enum Flaw {
 
 /// The NLRI of one family. An empty payload stands for that of a withdrawal.
 pub(crate) trait Codec: Sync {
-    /// Reads one NLRI, and appends its key to `key`.
+    /// Reads one NLRI, and appends its key to `key`. A withdrawal has a payload only if it is
+    /// [conditional](crate::Payload::is_withdrawn_by).
     fn read(
         &self,
         reader: &mut Reader<'_>,
         field: Field<'_>,
         key: &mut Vec<u8>,
     ) -> Result<OpaquePayload, Flaw>;
+
+    /// If an NLRI that is withdrawn, or treated so, may also mean a second route, reads it as the withdrawal of that.
+    fn read_otherwise(
+        &self,
+        _nlri: &[u8],
+        _: Field<'_>,
+        _key: &mut Vec<u8>,
+    ) -> Option<OpaquePayload> {
+        None
+    }
 
     /// Appends one NLRI.
     fn write(&self, key: &[u8], payload: &[u8], out: &mut Vec<u8>);

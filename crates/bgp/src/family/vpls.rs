@@ -44,7 +44,7 @@ impl Codec for Vpls {
     fn read(
         &self,
         reader: &mut Reader<'_>,
-        _: Field<'_>,
+        field: Field<'_>,
         key: &mut Vec<u8>,
     ) -> Result<OpaquePayload, Flaw> {
         let len = reader.u16().ok_or(Flaw::Unbounded)?;
@@ -57,6 +57,9 @@ impl Codec for Vpls {
         key.extend_from_slice(&body[..8]);
         key.push(form);
         key.extend_from_slice(&body[8..12]);
+        if field.is_withdrawal {
+            return Ok(OpaquePayload::default());
+        }
         OpaquePayload::new(&body[12..]).ok_or(Flaw::BadPayload)
     }
 

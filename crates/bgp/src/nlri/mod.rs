@@ -143,6 +143,13 @@ pub trait Payload: Copy + Default + Eq + Hash + fmt::Debug + Send + Sync {
 
     /// Appends it by itself, in at most 255 bytes.
     fn write(self, out: &mut Vec<u8>);
+
+    /// Whether a withdrawal removes the route that has its key and this payload. One that has a
+    /// payload itself is *conditional*: the route's must begin with that.
+    #[inline]
+    fn is_withdrawn_by(self, _withdrawal: Self) -> bool {
+        true
+    }
 }
 
 impl Payload for () {

@@ -419,4 +419,9 @@ impl Payload for OpaquePayload {
         out.push(self.0[0]);
         out.extend_from_slice(self.bytes());
     }
+
+    #[inline]
+    fn is_withdrawn_by(self, withdrawal: OpaquePayload) -> bool {
+        self.bytes().starts_with(withdrawal.bytes())
+    }
 }

@@ -172,14 +172,25 @@ impl RouteBuffer {
         while !reader.is_empty() {
             let path_id = if has_path_ids { reader.u32()? } else { 0 };
             key.clear();
-            let form = (family, has_path_ids);
+            let (form, start) = ((family, has_path_ids), reader.rest());
             match codec.read(&mut reader, place, &mut key) {
-                Ok(_) | Err(Flaw::BadPayload) if place.is_withdrawal => {
+                Ok(payload) if !place.is_withdrawal => {
+                    self.push(form, path_id, &key, payload);
+                    continue;
+                }
+                Ok(condition) => self.push(form, path_id, &key, condition),
+                Err(Flaw::BadPayload) if place.is_withdrawal => {
                     self.push(form, path_id, &key, OpaquePayload::WITHDRAWN);
                 }
-                Ok(payload) => self.push(form, path_id, &key, payload),
                 Err(Flaw::Unbounded) => return None,
                 Err(flaw) => flawed(flaw, path_id, &key),
+            }
+            key.clear();
+            let nlri = &start[..start.len() - reader.rest().len()];
+            match codec.read_otherwise(nlri, place, &mut key) {
+                Some(condition) if place.is_withdrawal => self.push(form, path_id, &key, condition),
+                Some(_) => flawed(Flaw::BadPayload, path_id, &key),
+                None => {}
             }
         }
         self.key = key;

@@ -142,10 +142,10 @@ fn one_label_without_the_bottom_of_stack_bit_is_not_taken_for_a_stack() {
 #[test]
 fn a_route_that_can_be_read_both_ways_or_has_too_many_labels_is_treated_as_withdrawn() {
     let seven = format!("e8 {} 000641 0000fde8 00000007", "000640 ".repeat(6));
-    for nlri in ["70 000640 000101 0000fde8 00000007", &seven] {
+    for (nlri, readings) in [("70 000640 000101 0000fde8 00000007", 2), (&seven, 1)] {
         let (withdrawn, announced) =
             said(&reach_over_ipv4(&format!("{nlri} {ROUTE}")), &PE).unwrap();
-        assert_eq!((withdrawn.len(), announced.len()), (1, 1), "{nlri}");
+        assert_eq!((withdrawn.len(), announced.len()), (readings, 1), "{nlri}");
         assert_eq!(announced[0].0, vpn_route("65000:1:10.1.2.0/24", 100));
     }
 }

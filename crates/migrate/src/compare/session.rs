@@ -200,7 +200,9 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
     for (attrs, routes) in withdrawn.chain(announced) {
         for (path_id, key, labels) in each(routes) {
             let paths = table.paths.entry(key.clone()).or_default();
-            paths.retain(|it| it.path_id != path_id);
+            // A withdrawal that has labels is only of the route with those.
+            let is_meant = |it: &Stored| attrs.is_some() || it.labels.starts_with(&labels);
+            paths.retain(|it| it.path_id != path_id || !is_meant(it));
             paths.extend(attrs.clone().map(|attrs| Stored {
                 path_id,
                 from: None,

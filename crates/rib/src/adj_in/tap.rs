@@ -29,7 +29,8 @@ impl Tap {
             four_byte_as: true,
             max_message: bgp::MAX_EXTENDED_MESSAGE,
             add_path_out: session.add_path_in,
-
+            // Some routers send stacks of labels without the capability, and the decoder takes them.
+            most_labels: bgp::ByFamily::all(bgp::MOST_LABELS),
             ..*session
         }
     }
@@ -57,9 +58,7 @@ impl Tap {
         out: &mut Vec<Run>,
     ) -> Result<usize> {
         const ROUTE_BYTES: usize = 16;
-        let (mut dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
-        // Some routers send stacks of labels without the capability, and the decoder takes them.
-        dialect.most_labels.fill(bgp::MOST_LABELS);
+        let (dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
         let (mut all, mut bytes) = (Vec::<Alike>::new(), 0);
         while bytes < most_bytes && !self.is_empty() {
             let Some(name) = self.names.pop() else {

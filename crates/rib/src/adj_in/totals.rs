@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use bgp::{ByFamily, Family, Route};
+use bgp::{ByFamily, Family, Payload, Route};
 use ids::{SHARDS, ShardId};
 
 use super::{census::Census, part::Parts};
@@ -91,7 +91,7 @@ impl Totals {
         Some(shard)
     }
 
-    /// Removes a route. Returns its shard if it was there.
+    /// Removes the route that a withdrawal names. Returns its shard if it was there.
     #[inline]
     pub(super) fn remove<F: TableFormat>(
         &mut self,
@@ -100,6 +100,10 @@ impl Totals {
     ) -> Option<ShardId> {
         let shard = F::shard(&route.key);
         let part = parts.get_mut(shard)?;
+        if route.payload != F::Payload::WITHDRAWN {
+            let held = part.get(&route.key, route.path_id)?.payload;
+            held.is_withdrawn_by(route.payload).then_some(())?;
+        }
         let was_crowded = self.crowded_keys > 0 && part.has_one_too_many(&route.key);
         let old = part.remove(&route.key, route.path_id)?;
         self.crowded_keys -= usize::from(was_crowded);

@@ -55,6 +55,8 @@ proptest! {
             let attrs = asn.map(|asn| through(&[asn]).to_bytes());
             for (nlri, label) in routes {
                 let new = attrs.clone().map(|attrs| (attrs, label));
+                // A withdrawal that has a label is only of the route with that label.
+                let new = new.or(map.get(&nlri).cloned().filter(|(_, held)| *held != label));
                 let differs = map.remove(&nlri) != new;
                 map.extend(new.map(|new| (nlri, new)));
                 let changed = send(&mut adj_in, attrs.as_deref(), (nlri, label));

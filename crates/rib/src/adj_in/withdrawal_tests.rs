@@ -1,0 +1,149 @@
+//! A withdrawal finds the route that its announcement made, and no other.
+
+use bgp::{ByFamily, Decoder, Dialect, Families, Family, Message, Opaque};
+use ids::ShardId;
+
+use super::AdjIn;
+
+const RD: &str = "0000fde8 00000007";
+
+struct Session {
+    family: Family,
+    dialect: Dialect,
+    routes: AdjIn,
+}
+
+impl Session {
+    fn new(family: Family, most_labels: u8) -> Session {
+        let dialect = Dialect {
+            families: Families::ALL,
+            extended_next_hop: Families::ALL,
+            most_labels: ByFamily::all(most_labels),
+            ..Dialect::default()
+        };
+        let routes = AdjIn::default();
+        Session {
+            family,
+            dialect,
+            routes,
+        }
+    }
+
+    /// Returns the routes that it then holds.
+    fn announce(&mut self, nlri: &str) -> Vec<String> {
+        let rd = &[0; 8][..if self.family.numbers()[2] == 128 {
+            8
+        } else {
+            0
+        }];
+        let next_hop = [&[rd.len() as u8 + 16], rd, &[0x20; 16], &[0]].concat();
+        self.hear(14, &next_hop, nlri)
+    }
+
+    fn withdraw(&mut self, nlri: &str) -> Vec<String> {
+        self.hear(15, &[], nlri)
+    }
+
+    fn hear(&mut self, code: u8, next_hop: &[u8], nlri: &str) -> Vec<String> {
+        let digits = Vec::from_iter(nlri.chars().filter_map(|it| it.to_digit(16)));
+        let nlri = Vec::from_iter(digits.chunks(2).map(|it| (it[0] << 4 | it[1]) as u8));
+        let counted = |bytes: Vec<u8>| [&(bytes.len() as u16).to_be_bytes()[..], &bytes].concat();
+        let routes = counted([&self.family.numbers(), next_hop, &nlri].concat());
+        let attributes = counted([b"\x40\x01\x01\0\x40\x02\0\x90", &[code][..], &routes].concat());
+        let len = (bgp::HEADER_LEN + 2 + attributes.len()) as u16;
+        let message = [&[0xff; 16][..], &len.to_be_bytes(), &[2, 0, 0], &attributes].concat();
+        let mut decoder = Decoder::default();
+        let Ok(Message::Update(update)) = decoder.decode(&message, &self.dialect) else {
+            panic!("not an UPDATE");
+        };
+        (update.withdrawn()).for_each(|routes| self.routes.withdraw(routes, |_, _| {}));
+        (update.announced()).for_each(|(attrs, it)| self.routes.announce(attrs, it, |_, _| {}));
+        let parts = self
+            .routes
+            .routes
+            .iter()
+            .map(|it| it.parts.of::<Opaque>(self.family));
+        let held = parts.flat_map(|parts| ShardId::all().flat_map(|shard| parts.routes(shard)));
+        Vec::from_iter(held.map(|(_, route)| route.key.to_string()))
+    }
+}
+
+/// An NLRI is read as `route`, and withdraws that.
+#[track_caller]
+fn comes_and_goes(family: Family, most_labels: u8, nlri: &str, route: &str) {
+    let mut session = Session::new(family, most_labels);
+    assert_eq!(session.announce(nlri), [route]);
+    assert_eq!(session.withdraw(nlri), [""; 0]);
+}
+
+#[test]
+fn bug_911_a_vpn_route_that_can_be_read_both_ways_withdraws_both() {
+    let (stack, route) = (
+        format!("90 000c80 000101 {RD} 20010db8"),
+        "65000:7:2001:db8::/32",
+    );
+    let mut session = Session::new(Family::Vpnv6, 0);
+    assert_eq!(
+        session.announce(&format!("78 000641 {RD} 20010db8")),
+        [route]
+    );
+    assert_eq!(session.announce(&stack), [""; 0]);
+    comes_and_goes(Family::Vpnv6, 6, &stack, route);
+}
+
+#[test]
+fn bug_912_one_label_needs_no_bottom_of_stack_bit() {
+    use Family::{Ipv4Labelled, Ipv6Labelled};
+    comes_and_goes(
+        Ipv4Labelled,
+        0,
+        "30 000640 0b0103",
+        "ipv4-labelled:11.1.3.0/24",
+    );
+    comes_and_goes(
+        Ipv4Labelled,
+        0,
+        "38 000640 0a000101",
+        "ipv4-labelled:10.0.1.1/32",
+    );
+    comes_and_goes(
+        Ipv6Labelled,
+        0,
+        "38 000640 20010db8",
+        "ipv6-labelled:2001:db8::/32",
+    );
+}
+
+#[test]
+fn a_stack_needs_no_capability_if_one_label_would_leave_a_martian() {
+    use Family::{Ipv4Labelled, Ipv6Labelled};
+    comes_and_goes(
+        Ipv4Labelled,
+        0,
+        "30 000640 000c81",
+        "ipv4-labelled:0.0.0.0/0",
+    );
+    comes_and_goes(
+        Ipv4Labelled,
+        0,
+        "38 000000 000c81 0a",
+        "ipv4-labelled:10.0.0.0/8",
+    );
+    comes_and_goes(
+        Ipv6Labelled,
+        0,
+        "50 000640 03e811 20010db8",
+        "ipv6-labelled:2001:db8::/32",
+    );
+}
+
+#[test]
+fn a_withdrawal_is_taken_for_a_repeated_stack_only_if_the_route_has_that_stack() {
+    let (mut session, route) = (
+        Session::new(Family::Ipv4Labelled, 6),
+        "ipv4-labelled:0.0.0.0/0",
+    );
+    assert_eq!(session.announce("30 000640 03e811"), [route]);
+    assert_eq!(session.withdraw("30 000640 0a0103"), [route]);
+    assert_eq!(session.withdraw("30 000640 03e811"), [""; 0]);
+}
