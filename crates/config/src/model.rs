@@ -180,6 +180,16 @@ pub struct Group {
 }
 
 impl Group {
+    /// The name under which decisions list the paths that it is offered. That is its location, but a
+    /// membership's path is chosen among those that its export rules let through.
+    pub fn ranking_in(&self, family: bgp::Family) -> LocationId {
+        if family != bgp::Family::RtConstrain || !self.rt_constrain.sends_memberships {
+            return self.location;
+        }
+        let rules = (self.role, self.export.fingerprint(), self.location);
+        LocationId((fingerprint(&rules) as u32).max(1))
+    }
+
     /// The attributes of the default route that we originate for its peers in a family.
     pub fn default_route(&self, family: bgp::Family) -> Option<&Arc<[u8]>> {
         let found = self.default_routes.iter().find(|it| it.0 == family);

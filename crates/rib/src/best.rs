@@ -48,7 +48,7 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     running.keep_lowest(Step::LongLivedStale, |path| path.merit.is_stale());
     // Section 9.1.1: the degree of preference, and what the family compares before or after that.
     for (at, step) in steps.into_iter().flatten().enumerate() {
-        running.keep_lowest(step, |path| path.merit.leading[at]);
+        running.keep_lowest(step, |path| path.merit.leading()[at]);
     }
     // a) The fewest AS numbers.
     running.keep_lowest(Step::AsPathLength, |path| path.merit.as_path_len);
@@ -206,7 +206,12 @@ fn the_first_few_are_those_that_elimination_leaves_in_turn() {
         let (len, count) = (rng.random_range(1..60), rng.random_range(1..40));
         let mut draw = |most: u8| rng.random_range(0..most);
         let mut paths = Vec::from_iter((0..len).map(|offset| Contender {
-            merit: Merit::new(bgp::Family::Ipv4, &Default::default(), draw(2).into(), 0),
+            merit: Merit::new(
+                bgp::Family::Ipv4,
+                (&Default::default(), Default::default()),
+                draw(2).into(),
+                0,
+            ),
             ties: Ties {
                 neighbour_as: draw(3).into(),
                 med: draw(3).into(),

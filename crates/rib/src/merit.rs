@@ -11,53 +11,72 @@ const STICKY: u64 = 1 << 40;
 
 const IS_EVPN: u8 = 1;
 const IS_IP_VPN: u8 = 2;
+const IS_MEMBERSHIP: u8 = 3;
 const IS_STALE: u8 = 4;
 
 /// What the first steps compare, in their order. Lower is better.
 ///
-/// One family has a step before LOCAL_PREF, and others have one after it. None has both, so they share two words.
+/// One family has a step before LOCAL_PREF, and others have one after it. None has both, so they share two fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed(4))]
 pub(crate) struct Merit {
     /// The first step shares a byte with the family, as a shard holds millions of these.
     flags: u8,
-    pub(crate) leading: [u32; 2],
+    first: u32,
+    second: u64,
     pub(crate) as_path_len: u16,
     pub(crate) origin: Origin,
 }
 
+/// What the configuration makes of a path's communities.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Marks {
+    /// Its group has `accept_own`, so a VPN-IP path with that community beats one without (RFC 7611 section 3).
+    pub(crate) heeds_accept_own: bool,
+    /// It is long-lived stale, and loses to any other (RFC 9494 section 4.4).
+    pub(crate) is_stale: bool,
+}
+
 impl Merit {
+    /// That of a path which is never compared.
+    pub(crate) const NONE: Merit = Merit {
+        flags: 0,
+        first: u32::MAX,
+        second: u64::MAX,
+        as_path_len: 0,
+        origin: Origin::Igp,
+    };
+
     /// `attrs` are as import leaves them, and `igp_cost` is that of their next hop.
     pub(crate) fn new(
         family: Family,
-        attrs: &Attributes,
+        (attrs, marks): (&Attributes, Marks),
         as_path_len: u16,
         igp_cost: u32,
     ) -> Merit {
         let local_pref = !attrs.local_pref.unwrap_or_default();
-        let (flags, leading) = match family {
-            Family::Evpn => (IS_EVPN, [!mobility(attrs), local_pref]),
-            Family::Vpnv4 | Family::Vpnv6 => (IS_IP_VPN, [local_pref, 1]),
-            _ => (0, [local_pref, accumulated_cost(attrs, igp_cost)]),
+        let is_own = || marks.heeds_accept_own && attrs.communities.contains(&bgp::ACCEPT_OWN);
+        let (kind, first, second) = match family {
+            Family::Evpn => (IS_EVPN, !mobility(attrs), local_pref.into()),
+            Family::Vpnv4 | Family::Vpnv6 => (IS_IP_VPN, local_pref, (!is_own()).into()),
+            Family::RtConstrain => (IS_MEMBERSHIP, local_pref, 0),
+            _ => (0, local_pref, 0),
         };
-        Merit {
-            leading,
+        let merit = Merit {
+            flags: kind | (IS_STALE * u8::from(marks.is_stale)),
+            first,
+            second,
             as_path_len,
             origin: attrs.origin,
-            flags,
-        }
+        };
+        merit.at_cost(attrs, igp_cost)
     }
 
-    /// RFC 7611 section 3: where that is configured, a VPN-IP path with the community beats one without.
-    pub(crate) fn with_accept_own(mut self, is_configured: bool, attrs: &Attributes) -> Merit {
-        if is_configured && self.flags & IS_IP_VPN != 0 {
-            self.leading[1] = (!attrs.communities.contains(&bgp::ACCEPT_OWN)).into();
+    /// That of the same path, if its next hop costs so much. Only the step of AIGP depends on that.
+    pub(crate) fn at_cost(mut self, attrs: &Attributes, igp_cost: u32) -> Merit {
+        if self.leading_steps()[1] == Step::Aigp {
+            self.second = accumulated_cost(attrs, igp_cost);
         }
-        self
-    }
-
-    /// RFC 9494 section 4.4: a long-lived stale path loses to any other.
-    pub(crate) fn last_if(mut self, is_stale: bool) -> Merit {
-        self.flags |= IS_STALE * u8::from(is_stale);
         self
     }
 
@@ -65,7 +84,16 @@ impl Merit {
         self.flags & IS_STALE != 0
     }
 
-    /// The steps that its leading words stand for.
+    pub(crate) fn is_of_membership(self) -> bool {
+        self.flags & !IS_STALE == IS_MEMBERSHIP
+    }
+
+    /// What its [`Merit::leading_steps`] compare.
+    pub(crate) fn leading(self) -> [u64; 2] {
+        [self.first.into(), self.second]
+    }
+
+    /// The steps that follow staleness in its family.
     pub(crate) fn leading_steps(self) -> [Step; 2] {
         match self.flags & !IS_STALE {
             IS_EVPN => [Step::MacMobility, Step::LocalPref],
@@ -84,7 +112,7 @@ fn mobility(attrs: &Attributes) -> u32 {
 }
 
 /// RFC 7311 section 4.1: AIGP plus the cost to the next hop. Any path that has the attribute beats one without.
-fn accumulated_cost(attrs: &Attributes, igp_cost: u32) -> u32 {
+fn accumulated_cost(attrs: &Attributes, igp_cost: u32) -> u64 {
     let total = attrs.aigp().map(|it| it.saturating_add(igp_cost.into()));
-    total.map_or(u32::MAX, |it| it.min(u64::from(u32::MAX - 1)) as u32)
+    total.map_or(u64::MAX, |it| it.min(u64::MAX - 1))
 }

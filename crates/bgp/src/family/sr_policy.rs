@@ -1,12 +1,12 @@
 //! Segment routing policies (RFC 9830). The key is all of the NLRI but its length.
 
 use super::{
-    Codec, Field, Flaw, OwnAttribute, Spec,
+    Codec, Family, Field, Flaw, OwnAttribute, Spec,
     parts::{self, Kind::*, Part},
 };
 use crate::{
-    NO_ADVERTISE, OpaquePayload, Reader, Verdict,
-    attributes::wire::{OPTIONAL, TRANSITIVE, code, words},
+    Attributes, NO_ADVERTISE, OpaquePayload, Reader, Verdict,
+    attributes::wire::{self, OPTIONAL, TRANSITIVE, code, words},
     nlri::NextHop,
 };
 
@@ -38,15 +38,41 @@ const KEY: [Part; 3] = [
     ("endpoint", LastAddress),
 ];
 /// The type and subtype of a route target that names an IPv4 address.
-const HEAD_END: [u8; 2] = [1, 2];
+const HEAD_END: u64 = 0x0102;
 
 /// Section 4.2.1: it must say which head end it is for, and have a path.
-fn is_acceptable(field: Field<'_>) -> bool {
+fn is_acceptable(
+    mut extended_communities: impl Iterator<Item = u64>,
+    mut communities: impl Iterator<Item = u32>,
+    tunnels: &[u8],
+) -> bool {
+    let has_head_end = extended_communities.any(|it| it >> 48 == HEAD_END)
+        || communities.any(|it| it == NO_ADVERTISE);
+    has_head_end && !tunnels.is_empty()
+}
+
+fn came_acceptable(field: Field<'_>) -> bool {
     let value = |code| field.attribute(code).unwrap_or_default();
-    let mut targets = value(code::EXTENDED_COMMUNITIES).as_chunks::<8>().0.iter();
-    let has_head_end = targets.any(|it| it.starts_with(&HEAD_END))
-        || words(value(code::COMMUNITIES)).any(|it| it == NO_ADVERTISE);
-    has_head_end && !value(code::TUNNEL_ENCAPSULATION).is_empty()
+    let extended = value(code::EXTENDED_COMMUNITIES).as_chunks().0.iter();
+    is_acceptable(
+        extended.copied().map(u64::from_be_bytes),
+        words(value(code::COMMUNITIES)),
+        value(code::TUNNEL_ENCAPSULATION),
+    )
+}
+
+impl Attributes {
+    /// Whether a route of `family` is still valid with what filters and policies have left of its attributes.
+    #[inline]
+    pub fn suffice_for(&self, family: Family) -> bool {
+        let tunnels = || wire::each(&self.others).find(|it| it.code == code::TUNNEL_ENCAPSULATION);
+        !matches!(family, Family::Ipv4SrPolicy | Family::Ipv6SrPolicy)
+            || is_acceptable(
+                self.extended_communities.iter().copied(),
+                self.communities.iter().copied(),
+                tunnels().map_or(&[], |it| it.value),
+            )
+    }
 }
 
 struct SrPolicy {
@@ -65,7 +91,7 @@ impl Codec for SrPolicy {
         let body = reader.bytes(bits.div_ceil(8)).ok_or(Flaw::Unbounded)?;
         (bits == 8 * self.len).then_some(()).ok_or(Flaw::BadKey)?;
         key.extend_from_slice(body);
-        let is_valid = field.is_withdrawal || is_acceptable(field);
+        let is_valid = field.is_withdrawal || came_acceptable(field);
         is_valid
             .then(OpaquePayload::default)
             .ok_or(Flaw::BadPayload)

@@ -72,7 +72,10 @@ pub(crate) fn config(
     Ok(Config {
         has_rt_constrain: (parts.groups.iter())
             .any(|it| it.families.contains(bgp::Family::RtConstrain)),
-        reflects_memberships: (parts.groups.iter()).any(|it| it.rt_constrain.sends_memberships),
+        membership_groups: (parts.groups.iter())
+            .filter(|it| it.rt_constrain.sends_memberships)
+            .map(|it| (it.ranking_in(bgp::Family::RtConstrain), it.clone()))
+            .collect(),
         steering,
         nodes,
         reflector_ids: own_ids.chain([router.cluster_id]).collect(),

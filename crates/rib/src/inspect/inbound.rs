@@ -153,6 +153,9 @@ impl Importer {
             Refused::Filtered(Filtered::TooLong(code)) => {
                 format!("its attribute {code} is too long (`attributes.max_bytes` of group {name})")
             }
+            Refused::Incomplete => format!(
+                "import leaves this SR policy without a path or a head end (`attributes` or `import` of group {name})"
+            ),
             Refused::Flowspec => {
                 format!("it is a flowspec rule (`accept_flowspec` of group {name})")
             }

@@ -114,7 +114,7 @@ impl Outbound {
     pub fn takes(&self, family: Family) -> (LocationId, usize) {
         let send =
             (self.group.add_path.send).filter(|_| self.dialect.add_path_out.contains(family));
-        (self.group.location, send.unwrap_or(1).into())
+        (self.group.ranking_in(family), send.unwrap_or(1).into())
     }
 
     /// The attributes of the default route that we originate, if `key` is that route.

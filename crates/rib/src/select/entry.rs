@@ -63,6 +63,8 @@ impl<F: TableFormat> Entry<F> {
     pub(super) fn outranks(&self, merit: Merit, depth: usize, store: &Store) -> bool {
         let mut better = self.paths.iter().filter(|path| path.merit < merit);
         match depth {
+            // The better ones may be hidden from a group that is then sent this one.
+            _ if merit.is_of_membership() => false,
             1 => better.next().is_some(),
             _ => crate::best::enough_exits(better.map(|it| store.next_hop(it)), depth).is_some(),
         }

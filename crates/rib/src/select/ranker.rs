@@ -3,6 +3,8 @@
 //! A location's best path is the winner of the decision process with that location's IGP costs. Its second
 //! is the winner once the first is taken away, and so on, but distinct next hops come first. A configuration that asks for neither has
 //! no ranker, and its decisions are the stored ones, as they are.
+//!
+//! Memberships have a ranker of their own, which also chooses for each group that is sent them.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -19,12 +21,16 @@ use crate::{
     DecisionWriter, Facts, Step,
     best::{self, Contender, Shortlist},
     decision::{Choice, Path, Pick, Picks, Ranking},
+    export::MembershipRules,
     limits::{KNOWN_NEXT_HOPS, MANY_CONTENDERS},
     secret::SecretHash,
 };
 
 /// A route whose candidates take more is not compared with the last.
 const COMPARED_BYTES: usize = 16 << 10;
+
+/// An export policy reads about so many bytes in the time that best-path selection takes over one path.
+const BYTES_OF_ONE_EFFORT: usize = 8;
 
 pub(super) struct Ranker {
     config: Arc<Config>,
@@ -39,6 +45,8 @@ pub(super) struct Ranker {
     costs: Vec<u32>,
     left: Vec<Contender>,
     locations: Arc<[LocationId]>,
+    /// Empty unless it ranks memberships.
+    recipients: Vec<MembershipRules>,
     work: Work,
     last: Last,
     writer: DecisionWriter,
@@ -79,25 +87,34 @@ struct Last {
 impl Ranker {
     /// None if every peer is to get the one best path.
     pub(super) fn new(config: &Arc<Config>, secret: u64) -> Option<Ranker> {
-        let depth = config
-            .locations
-            .iter()
-            .map(|location| location.depth)
-            .max()?;
-        (depth > 1 || config.locations.len() > 1).then(|| Ranker {
+        Some(Ranker::with(config, secret, Vec::new()))
+            .filter(|it| it.depth > 1 || it.locations.len() > 1)
+    }
+
+    /// None if no peer is sent other peers' memberships.
+    pub(super) fn of_memberships(config: &Arc<Config>, secret: u64) -> Option<Ranker> {
+        let rankings = config.membership_groups.keys();
+        let recipients = Vec::from_iter(rankings.filter_map(|&it| MembershipRules::of(config, it)));
+        (!recipients.is_empty()).then(|| Ranker::with(config, secret, recipients))
+    }
+
+    fn with(config: &Arc<Config>, secret: u64, recipients: Vec<MembershipRules>) -> Ranker {
+        let depths = config.locations.iter().map(|location| location.depth);
+        Ranker {
             config: Arc::clone(config),
-            depth: depth.into(),
+            depth: depths.max().unwrap_or(1).into(),
             known_costs: HashMap::default(),
             facts: Arc::default(),
             field: Vec::new(),
             costs: Vec::new(),
             left: Vec::new(),
             locations: config.locations.iter().map(|it| it.id).collect(),
+            recipients,
             work: Work::default(),
             last: Last::default(),
             writer: DecisionWriter::new(secret),
             effort: 0,
-        })
+        }
     }
 
     /// What must be kept of a decision for the next to go on with its path ids, if anything.
@@ -144,7 +161,9 @@ impl Ranker {
     ) -> (Choice<'_, P>, Option<PathIds>) {
         self.gather(store, paths);
         let path = |it: &Contender| (store.path(&paths[it.offset]), paths[it.offset].payload);
-        if let ([only], None) = (&self.field[..], &ids) {
+        // Any path of a membership may be chosen, also one outside the field.
+        let needs_only_field = self.recipients.is_empty() || paths.len() == 1;
+        if let ([only], None, true) = (&self.field[..], &ids, needs_only_field) {
             let (path, payload) = path(only);
             self.last.field.clear();
             let decision = self.writer.single(path);
@@ -160,7 +179,8 @@ impl Ranker {
                 payload.write(present);
             }
         }
-        let is_repeat = present.len() <= COMPARED_BYTES
+        let is_repeat = self.recipients.is_empty()
+            && present.len() <= COMPARED_BYTES
             && (&*present, &self.field, &self.costs)
                 == (&*former, &self.last.field, &self.last.costs)
             && ids == self.last.ids[0].as_ref();
@@ -178,10 +198,45 @@ impl Ranker {
             self.last.ids = [ids.cloned(), new_ids];
             self.last.field.clone_from(&self.field);
             std::mem::swap(&mut self.last.costs, &mut self.costs);
-            self.writer.ranked(rankings, |at| path(&self.field[at]));
+            self.rank_for_recipients(store, paths);
+            self.writer
+                .ranked(&self.work.rankings, |at| path(&self.field[at]));
         }
         let (_, payload) = path(&self.field[self.work.rankings[0].picks[0].path]);
         (self.writer.last(payload), self.last.ids[1].clone())
+    }
+
+    /// Gives each the ranking of its location, unless it may not be sent the best path of that. It then gets the
+    /// best of those that it may be sent, which joins the field.
+    fn rank_for_recipients<P: Payload>(&mut self, store: &Store, paths: &[Candidate<P>]) {
+        for rules in &self.recipients {
+            let number = (self.locations.iter().position(|&it| it == rules.location))
+                .expect("a group's location exists");
+            let mut ranking = usize::from(self.work.of_location[number]);
+            let mut is_admitted = |offset: usize| {
+                guard::progress();
+                let path = store.path(&paths[offset]);
+                self.effort += rules.cost_of(&path) / BYTES_OF_ONE_EFFORT;
+                rules.admit(&path)
+            };
+            self.left.clear();
+            if !is_admitted(self.field[self.work.rankings[ranking].picks[0].path].offset) {
+                for offset in (0..paths.len()).filter(|&it| is_admitted(it)) {
+                    let mut path = store.contender(offset, &paths[offset]);
+                    let next_hop = store.next_hop(&paths[offset]);
+                    path.ties.igp_cost = self.facts.cost(&self.config.locations[number], next_hop);
+                    self.left.push(path);
+                }
+                best::eliminate(&mut self.left, |_, _| {});
+            }
+            if let Some(&best) = self.left.first() {
+                let known = self.field.iter().position(|it| it.offset == best.offset);
+                let path = known.unwrap_or(self.field.len());
+                self.field.extend(known.is_none().then_some(best));
+                ranking = (self.work.add(Picks::from_iter([Pick { id: 1, path }]))).into();
+            }
+            self.work.rankings[ranking].locations.push(rules.ranking);
+        }
     }
 
     /// Collects the candidates into `field`, leaving out the paths that no location can choose.

@@ -132,6 +132,38 @@ impl UpdateGroup {
             attrs.remove(&self.withheld);
             (attrs.extended_communities).retain(|c| c & NON_TRANSITIVE == 0);
         }
-        Some(())
+        attrs.suffice_for(self.family).then_some(())
     }
+}
+
+#[test]
+fn bug_910_an_sr_policy_leaves_the_as_only_with_its_path() {
+    let is_sent = |keys: &str| {
+        let config = config::Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            policy.all.default = 'accept'
+            group.g = {{ role = 'ebgp', export = 'all'{keys} }}
+            peer = [{{ address = '10.0.0.1', group = 'g' }}]"
+        ))
+        .unwrap();
+        let (source, family) = ([10, 0, 0, 1].into(), bgp::Family::Ipv4SrPolicy);
+        let attrs = Attributes {
+            extended_communities: vec![0x0102 << 48],
+            others: vec![0xc0, 23, 4, 0, 15, 0, 0],
+            ..Attributes::new(source)
+        };
+        let path = Path {
+            source,
+            role: Role::Client,
+            attrs: &attrs.to_bytes(),
+        };
+        let to = Destination::of::<bgp::Opaque>(&bgp::OpaqueKey::example(family).unwrap());
+        let group = &config.peer(source).unwrap().group;
+        let group = UpdateGroup::new(&config, group, &Default::default(), family);
+        group
+            .attributes(to, &path, &mut Attributes::default())
+            .is_some()
+    };
+    assert!(!is_sent(""));
+    assert!(is_sent(", attributes.allow = [23]"));
 }

@@ -43,7 +43,7 @@ fn numbered(number: u8) -> Prefix {
     prefix(&format!("20.{}.{number}.0/24", number % 3))
 }
 
-fn facts(
+pub(super) fn facts(
     roas: impl IntoIterator<Item = (Prefix, u32)>,
     costs: impl IntoIterator<Item = (u8, [u32; 2])>,
 ) -> Facts {
@@ -72,7 +72,7 @@ fn facts(
 }
 
 impl Owner {
-    fn learn(&mut self, facts: &Facts) {
+    pub(super) fn learn(&mut self, facts: &Facts) {
         for entry in self.table.facts().transaction_to(facts) {
             let index = LogIndex(self.table.applied().0 + 1);
             self.table.apply(index, &entry, |_| true).unwrap();
@@ -90,13 +90,13 @@ impl Owner {
         self.send(&source(role, host), numbered(number), attrs.as_ref());
     }
 
-    fn pass_barrier(&mut self) {
+    pub(super) fn pass_barrier(&mut self) {
         self.shards.begin_barrier_report(&self.table);
         self.shards.begin_barrier();
         self.shards.finish_barrier();
     }
 
-    fn outcome(&mut self) -> Vec<Option<u64>> {
+    pub(super) fn outcome(&mut self) -> Vec<Option<u64>> {
         self.shards.limit_sweeps(None);
         self.settle();
         while self.shards.wants_barrier() {

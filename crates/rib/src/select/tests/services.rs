@@ -110,3 +110,26 @@ fn accept_own_follows_local_pref_in_ip_vpns_where_it_is_configured() {
         assert_eq!(found, step, "{family} {local_pref} {peer}");
     }
 }
+
+#[test]
+fn bug_910_an_sr_policy_that_import_leaves_without_a_path_is_refused() {
+    let key = OpaqueKey::example(bgp::Family::Ipv4SrPolicy).unwrap();
+    let attrs = Attributes {
+        communities: vec![bgp::NO_ADVERTISE],
+        others: vec![0xc0, 23, 4, 0, 15, 0, 0],
+        ..through(&[64500])
+    };
+    let mut owner = Owner::new();
+    for role in [Role::Client, Role::Ebgp] {
+        let (from, mut routes) = (source(role, 1), RouteWriter::default());
+        let route = Route::<Opaque>::named(key.clone(), 0);
+        routes.announce(&attrs.to_bytes(), route.to_wire(&mut Vec::new()));
+        owner.shards.add_source(from.clone());
+        (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+    }
+    owner.settle();
+    assert_eq!(
+        owner.table.get(key).unwrap().best().unwrap().role,
+        Role::Client
+    );
+}
