@@ -232,7 +232,9 @@ impl Run<'_> {
             &import,
             true,
             &[
-                "Peers and ranges: 3. Statements that were not imported: 2.",
+                "Peers and ranges: 3. Statements that were not imported: 5.",
+                "BLACKHOLE and GRACEFUL_SHUTDOWN",
+                "removes private numbers only afterwards",
                 "weight 7",
                 "default-originate",
             ],
