@@ -5,7 +5,8 @@
 //! 200 ms. So each node that saw a segment sends it to the slot's new owner, which reads those first.
 //! To TCP that is a duplicate at worst. The last segment is enough: if earlier ones are missing, our
 //! SACK of it tells the peer so. A reset is kept too, and a FIN, as a closed socket that signs its segments
-//! answers ours only once.
+//! answers ours only once. A peer that has reset sends nothing again, so its earlier segments are then
+//! replayed as well: they may end in a Cease, without which the reset would pass for a graceful restart.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -21,9 +22,36 @@ const BYTES_PER_SLOT: usize = 24 << 10;
 /// A jumbo frame, or a few segments that a NIC has merged. A longer frame is one of many, and a peer soon probes for those.
 const LONGEST_FRAME_BYTES: usize = 9 << 10;
 
-/// For each slot its data, and then its resets, in the order in which they were seen. A reset must
-/// neither displace nor overtake the data before it, which may be a NOTIFICATION.
-pub(crate) struct ReplayBuffer(Vec<[VecDeque<Kept>; 2]>);
+/// Without an ACK, a peer that was not sending bulk gets no further than this.
+const EARLIER_BYTES_PER_SLOT: usize = 72 << 10;
+const EARLIER_FRAMES_PER_SLOT: usize = 64;
+
+pub(crate) struct ReplayBuffer(Vec<Slot>);
+
+#[derive(Clone, Default)]
+struct Slot {
+    /// Its data, and then its resets, in the order in which they were seen. A reset must
+    /// neither displace nor overtake the data before it, which may be a NOTIFICATION.
+    last: [VecDeque<Kept>; 2],
+    /// The data that had no room there, and its bytes.
+    earlier: VecDeque<Kept>,
+    earlier_bytes: usize,
+}
+
+impl Slot {
+    fn add_earlier(&mut self, kept: Kept, now: Instant) {
+        self.earlier_bytes += kept.frame.len();
+        self.earlier.push_back(kept);
+        while let is_full = self.earlier_bytes > EARLIER_BYTES_PER_SLOT
+            && let is_full = (is_full || self.earlier.len() > EARLIER_FRAMES_PER_SLOT)
+            && let Some(oldest) = self
+                .earlier
+                .pop_front_if(|it| is_full || !it.is_recent(now))
+        {
+            self.earlier_bytes -= oldest.frame.len();
+        }
+    }
+}
 
 #[derive(Clone)]
 struct Kept {
@@ -53,34 +81,49 @@ impl ReplayBuffer {
         frame: &[u8],
         now: Instant,
     ) {
-        if frame.len() > LONGEST_FRAME_BYTES {
-            return;
-        }
-        let kept = &mut self.0[usize::from(slot_of(peer).0)][usize::from(is_reset)];
-        kept.retain(|it| it.is_recent(now) && (it.peer, it.sequence) != (peer, sequence));
-        kept.push_back(Kept {
+        let (slot, kind) = (
+            &mut self.0[usize::from(slot_of(peer).0)],
+            usize::from(is_reset),
+        );
+        let new = Kept {
             peer,
             sequence,
             seen: now,
             frame: Bytes::copy_from_slice(frame),
-        });
+        };
+        let displace = |slot: &mut Slot, kept: Option<Kept>| {
+            if let Some(kept) = kept.filter(|_| !is_reset) {
+                slot.add_earlier(kept, now);
+            }
+        };
+        if frame.len() > LONGEST_FRAME_BYTES {
+            return displace(slot, Some(new));
+        }
+        let mut kept = std::mem::take(&mut slot.last[kind]);
+        kept.retain(|it| it.is_recent(now) && (it.peer, it.sequence) != (peer, sequence));
+        kept.push_back(new);
         while let own = kept.iter().enumerate().filter(|(_, it)| it.peer == peer)
             && (own.clone().count() > FRAMES_PER_PEER
                 || bytes(own.clone().map(|it| it.1)) > LONGEST_FRAME_BYTES)
             && let Some((first, _)) =
                 own.min_by_key(|(_, it)| it.sequence.wrapping_sub(sequence) as i32)
         {
-            kept.remove(first);
+            displace(slot, kept.remove(first));
         }
         while kept.len() > FRAMES_PER_SLOT || bytes(kept.iter()) > BYTES_PER_SLOT {
-            kept.pop_front();
+            displace(slot, kept.pop_front());
         }
+        slot.last[kind] = kept;
     }
 
     pub(crate) fn take(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
-        let kept = self.0[usize::from(slot.0)]
-            .iter_mut()
-            .flat_map(|it| it.drain(..));
+        let Slot {
+            last: [data, resets],
+            mut earlier,
+            ..
+        } = std::mem::take(&mut self.0[usize::from(slot.0)]);
+        earlier.retain(|it| resets.iter().any(|reset| reset.peer == it.peer));
+        let kept = earlier.into_iter().chain(data).chain(resets);
         let recent = kept.filter(|it| it.is_recent(now));
         recent.map(|it| it.frame).collect()
     }
@@ -140,6 +183,17 @@ mod tests {
             replay_buffer.note(peer(1), 7, is_reset, &[byte], now);
         }
         assert_eq!(replay_buffer.take(slot_of(peer(1)), now).concat(), [2, 3]);
+    }
+
+    /// Bug 309.
+    #[test]
+    fn all_that_a_peer_has_sent_before_its_reset_is_replayed() {
+        let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
+        for byte in 0..=20 {
+            replay_buffer.note(peer(1), byte.into(), byte == 20, &[byte; 1500], now);
+        }
+        let kept = replay_buffer.take(slot_of(peer(1)), now);
+        assert!(kept.iter().map(|it| it[0]).eq(0..=20));
     }
 
     #[test]
