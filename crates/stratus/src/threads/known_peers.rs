@@ -11,7 +11,7 @@ use std::{
     path::Path,
     sync::mpsc,
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tracing::warn;
@@ -21,7 +21,7 @@ use crate::{disk, reactor::Mailbox, spawn};
 
 const FILE: &str = "peers";
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-/// Peers that come and go must not wear the disk out.
+/// Peers that go must not wear the disk out. A new one is saved at once, as clients have its routes already.
 const BETWEEN_SAVES: Duration = Duration::from_secs(1);
 
 /// Call it before the log has anything for the worker that decides.
@@ -33,20 +33,24 @@ pub(crate) fn start(data_dir: &Path, deciding: Mailbox<worker::Letter>) -> io::R
         })));
     }
     spawn("peers", move || {
-        let (mut unsaved, mut has_failed) = (None, false);
+        let (mut unsaved, mut has_failed) = (None::<Vec<IpAddr>>, false);
+        let (mut last, mut next_save) = (Vec::new(), Instant::now());
         loop {
             sleep(BETWEEN_LOOKS);
             let (reply, answer) = mpsc::channel();
             deciding.send_quietly(worker::Letter::Call(Box::new(move |worker, _| {
                 _ = reply.send(worker.poll_known_peers())
             })));
-            if let Some(peers) = answer.recv()?.or(unsaved.take()) {
+            unsaved = answer.recv()?.or(unsaved);
+            let has_new = |all: &[IpAddr]| all.iter().any(|it| last.binary_search(it).is_err());
+            if let Some(peers) = unsaved.take_if(|it| has_new(it) || Instant::now() >= next_save) {
+                last.clone_from(&peers);
                 let failure = save(&data_dir, &peers).err();
                 if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
                     warn!(%error, "cannot save the list of known peers");
                 }
                 (has_failed, unsaved) = (failure.is_some(), failure.map(|_| peers));
-                sleep(BETWEEN_SAVES);
+                next_save = Instant::now() + BETWEEN_SAVES;
             }
         }
     })
