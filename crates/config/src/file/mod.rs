@@ -165,7 +165,7 @@ pub(crate) struct Router {
     #[serde(default)]
     pub(crate) shutdown_messages: BTreeMap<At<String>, String>,
     /// After a restart of the whole cluster, for how many seconds at most peers with graceful restart are
-    /// sent nothing, while the peers that had routes send those again. Default: 180.
+    /// sent no End-of-RIB, while the peers that had routes send those again. Default: 180.
     pub(crate) deferral_time: Option<u16>,
 }
 
