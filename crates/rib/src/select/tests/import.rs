@@ -310,3 +310,15 @@ fn a_route_gets_its_own_peers_cluster_id_and_has_looped_if_it_has_any_of_ours() 
         );
     }
 }
+
+/// Bug 941.
+#[test]
+fn a_route_that_policy_marks_as_stale_loses_to_a_live_one() {
+    let keys = "graceful_restart = true\nlong_lived_stale_time = 9";
+    let (mut owner, marked) = with_group(keys, "{ then.add_community = ['llgr-stale'] }");
+    let (live, to) = (source(Role::Client, 1), prefix("20.0.0.0/24"));
+    owner.send(&marked, to, Some(&through(&[64500])));
+    owner.send(&live, to, Some(&through(&[64501, 64502])));
+    owner.settle();
+    assert_eq!(owner.best(to).unwrap().0, live.address);
+}
