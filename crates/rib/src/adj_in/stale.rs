@@ -30,9 +30,10 @@ impl AdjIn {
         self.discount_below(stale_below);
     }
 
-    /// Routes of earlier epochs are long-lived stale from now on.
+    /// Routes of earlier epochs are long-lived stale from now on, or count as withdrawn if they have NO_LLGR.
     pub fn set_long_lived_below(&mut self, below: StaleBelow) {
         self.long_lived_below = below;
+        self.discount_below(self.stale_below);
     }
 
     /// Those of one shard, unless they count as withdrawn, with equal attributes next to each other.
@@ -51,7 +52,10 @@ impl AdjIn {
     #[inline]
     pub fn discount_below(&mut self, below: StaleBelow) {
         if let Some(routes) = &mut self.routes {
-            routes.totals.census.discount_below(below);
+            routes
+                .totals
+                .census
+                .discount_below(&below, &self.long_lived_below);
         }
     }
 

@@ -53,8 +53,9 @@ impl Totals {
     /// Finds or adds an attribute set, which the caller must release.
     #[inline]
     pub(super) fn hold_set(&mut self, attrs: &[u8], epoch: RefreshEpoch) -> PoolId {
-        self.sets
-            .intern(SecretHash.hash_one(attrs), attrs, epoch, epoch)
+        let set = (self.sets).intern(SecretHash.hash_one(attrs), attrs, epoch, epoch);
+        self.census.meet(set, attrs);
+        set
     }
 
     /// Gives a route this attribute set. Returns its shard if that, or its payload, is a change.
@@ -75,7 +76,7 @@ impl Totals {
             Some(old) => {
                 *shard_bytes -= route_bytes::<F>(&route.key, self.sets.bytes(old.set));
                 self.census
-                    .remove(F::family(&route.key), *self.sets.extra(old.set));
+                    .remove(F::family(&route.key), old.set, *self.sets.extra(old.set));
                 self.sets.release(old.set);
             }
             None => {
@@ -86,7 +87,7 @@ impl Totals {
         *shard_bytes += route_bytes::<F>(&route.key, self.sets.bytes(set));
         self.peak_shard_bytes = self.peak_shard_bytes.max(*shard_bytes);
         self.census
-            .add(F::family(&route.key), *self.sets.extra(set));
+            .add(F::family(&route.key), set, *self.sets.extra(set));
         self.sets.share(set);
         Some(shard)
     }
@@ -109,7 +110,7 @@ impl Totals {
         self.crowded_keys -= usize::from(was_crowded);
         self.shard_bytes[shard.index()] -= route_bytes::<F>(&route.key, self.sets.bytes(old.set));
         self.census
-            .remove(F::family(&route.key), *self.sets.extra(old.set));
+            .remove(F::family(&route.key), old.set, *self.sets.extra(old.set));
         self.sets.release(old.set);
         (self.len, self.turnover) = (self.len - 1, self.turnover + 1);
         Some(shard)
@@ -120,7 +121,7 @@ impl Totals {
         for (set, route) in parts.routes(shard) {
             self.shard_bytes[shard.index()] -= route_bytes::<F>(&route.key, self.sets.bytes(set));
             self.census
-                .remove(F::family(&route.key), *self.sets.extra(set));
+                .remove(F::family(&route.key), set, *self.sets.extra(set));
             self.sets.release(set);
             (self.len, self.turnover) = (self.len - 1, self.turnover + 1);
         }

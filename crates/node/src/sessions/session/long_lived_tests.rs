@@ -78,6 +78,7 @@ fn routes_get_their_mark_after_the_restart_time_and_no_takeover_moves_their_end(
     for _ in 0..8 {
         pair = pair.swap();
         assert_eq!(pair.paths(), [(1, true)]);
+        assert_eq!(pair.owner.replica.routes.live_len(), 1, "bug 944");
         assert!(pair.owner.fsm.is_restarting());
         pair.wait(STALE_TIME_S / 8);
     }
