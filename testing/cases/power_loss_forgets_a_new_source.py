@@ -13,7 +13,12 @@ window altogether, hold a new source's first input until two nodes have saved it
 
 CONTROL=1 cuts the power 3 s later."""
 
-from disks import *
+import time
+
+import wiring
+from common import wait_for
+from disks import CONTROL, Plant
+from speakers import V4, route
 
 FIRST, SECOND = route(V4, "203.0.113.0/24"), route(V4, "203.0.114.0/24")
 

@@ -224,3 +224,16 @@ fn silence_after_an_admin_down_that_proves_nothing_ends_no_session() {
     ends.listen_for(SECOND);
     assert!(ends.owner.fsm.established().is_some());
 }
+
+/// Bug 1119.
+#[test]
+fn a_router_with_the_c_bit_is_found_dead_although_it_has_just_reconnected() {
+    let mut ends = Ends::up("bfd.enabled = true", true, true);
+    assert!(ends.owner.fsm.begin_restart(""));
+    let replica = taken_over(Vec::new(), ends.now).replica;
+    let mut next = Session::resume(replica, &ends.config, 1500, ends.now);
+    next.inherit(&mut ends.owner);
+    (ends.owner, ends.is_heard) = (next, false);
+    ends.listen_for(SECOND);
+    assert!(ends.owner.fsm.has_ended());
+}

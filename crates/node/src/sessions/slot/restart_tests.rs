@@ -426,6 +426,19 @@ fn a_notification_behind_a_backlog_ends_the_routes_although_a_reset_follows() {
     }
 }
 
+/// Bug 1116.
+#[test]
+fn a_cease_right_behind_the_open_is_left_to_the_parser() {
+    let now = Instant::now();
+    let mut session = connection(1, |_| Phase::OpenSent, Vec::new(), now);
+    let cease = Notification::cease(bgp::Cease::Collision).encode();
+    session.receive(&[&open(), bgp::KEEPALIVE, &cease].concat(), now);
+    let mut batch = Vec::new();
+    session.poll_records(&mut batch, usize::MAX, Some(cluster::Content::Routes));
+    assert!(batch.iter().any(|it| matches!(it.1, Record::Input(_))));
+    assert!(!batch.iter().any(|it| matches!(it.1, Record::PeerNotified)));
+}
+
 /// Bug 253. No tick comes between the Cease and the peer's OPEN on a spare connection.
 #[test]
 fn a_peer_that_has_just_been_held_down_gets_no_second_session() {
