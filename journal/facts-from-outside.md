@@ -48,7 +48,7 @@ The target for `swing` is 100 ms. It has not been timed on a quiet machine.
 
 ## Left open
 
-A writer that alone cannot reach the caches is not replaced; an alert fires, and a drain moves the job. The simulator draws no facts.
+The simulator draws no facts.
 
 ## The rules in full, at ff4447b3
 

@@ -46,8 +46,14 @@ pub struct RoaSummary {
     pub state: RoaState,
     /// When a cache last said that they are current, in seconds since 1970.
     pub refreshed_at: u64,
-    /// When they expire unless that happens again.
+    /// The Expire Interval that it gave then.
+    pub expire_interval_s: u64,
+    /// When routes began to wait for the first.
+    pub awaited_since: u64,
+    /// When they expire, or that wait ends, under the configuration in force.
     pub expires_at: u64,
+    /// The node that holds the connection to the cache in use.
+    pub fetched_by: Option<String>,
     /// Each cache's name, and how the writer has found it.
     pub caches: Vec<(String, CacheState)>,
 }

@@ -37,6 +37,7 @@ pub(crate) use configuration::convergence::LONGEST_CHANGE;
 pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;
+pub(crate) use questions::encode_for_outside;
 
 use crate::clock::unix_time;
 use crate::handle::{Handle, NoAnswer};
@@ -71,6 +72,7 @@ struct Api {
     reading: Arc<configuration::parsing::Reading>,
     trail: Arc<audit::Trail>,
     speaking: Arc<Mutex<bmp::Speaking>>,
+    relay: crate::outside::Relay,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -154,6 +156,7 @@ impl Api {
             reading: Arc::default(),
             trail: Arc::default(),
             speaking: Arc::default(),
+            relay: Default::default(),
         }
     }
 

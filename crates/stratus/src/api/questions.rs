@@ -24,6 +24,7 @@ use super::routes::tables::Sessions;
 use super::{Api, Failure, lock, name_of};
 use crate::handle::{Handle, NoAnswer};
 use crate::heap::with_resident;
+use crate::outside;
 use crate::threads::pins;
 
 /// How long an answer about all nodes waits for one that has just died.
@@ -78,6 +79,11 @@ pub(super) enum Question {
     /// The node's audit trail.
     Actions,
     Bmp(super::bmp::Ask),
+    Outside(outside::Ask),
+}
+
+pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
+    encode(&Question::Outside(ask))
 }
 
 impl Question {
@@ -86,6 +92,7 @@ impl Question {
         let slow = [
             Question::Prepare(String::new()),
             Question::Try(super::nodes::doctor::Task::Examine),
+            Question::Outside(outside::Ask::Connect(String::new())),
         ];
         slow.iter().any(|it| encoded.first() == encode(it).first())
     }
@@ -200,6 +207,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             .await
             .unwrap_or_default(),
         Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
+        Question::Outside(ask) => outside::answer(&api.relay, ask).await,
         Question::Acted(actions) => encode(&api.trail.add(actions)),
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),

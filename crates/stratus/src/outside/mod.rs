@@ -1,10 +1,14 @@
 //! The thread that fetches [facts from outside](rib::facts), on the one node that writes them.
 //!
-//! `roas` chooses among the caches, with each of which `rtr` speaks. `costs` watches the BGP-LS routes, from
-//! which `topology` finds shortest paths. Both say what the facts should be, and the difference goes to the log.
+//! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
+//! watches the BGP-LS routes, from which `topology` finds shortest paths.
+//! Both say what the facts should be, and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
+mod notify;
+mod questions;
+mod relay;
 mod roas;
 mod rtr;
 mod topology;
@@ -12,11 +16,14 @@ mod topology;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use node::{Worker, Writer, WriterTerm};
 use rib::Facts;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 
+use self::questions::Nodes;
+pub(crate) use self::{questions::Ask, relay::Relay};
 use crate::handle::Handle;
 use crate::threads::worker::Letter;
 
@@ -24,11 +31,25 @@ use crate::threads::worker::Letter;
 const ROLE_POLL: Duration = Duration::from_millis(50);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 
-pub(crate) fn start(handle: Handle) -> std::io::Result<()> {
+/// Answers the writer.
+pub(crate) async fn answer(relay: &Relay, ask: Ask) -> Bytes {
+    let answer = match ask {
+        Ask::Connect(cache) => postcard::to_stdvec(&relay.connect(&cache).await),
+        Ask::Exchange(number, bytes) => postcard::to_stdvec(&relay.exchange(number, bytes).await),
+    };
+    answer.expect("plain values serialise").into()
+}
+
+/// `encode` makes a question that another node's API passes to [`answer`].
+pub(crate) fn start(handle: Handle, encode: fn(Ask) -> Bytes) -> std::io::Result<()> {
     crate::spawn("outside", move || {
         let turn = Mutex::new(());
+        let nodes = Nodes {
+            handle: handle.clone(),
+            encode,
+        };
         let log = |writer: &Writer| Log {
-            handle: &handle,
+            nodes: &nodes,
             term: writer.term,
             turn: &turn,
         };
@@ -93,7 +114,7 @@ async fn while_writer<S: PartialEq>(
 /// The cluster log, for one term. After that its calls never return, and the caller is dropped.
 #[derive(Clone, Copy)]
 struct Log<'a> {
-    handle: &'a Handle,
+    nodes: &'a Nodes,
     term: WriterTerm,
     turn: &'a Mutex<()>,
 }
@@ -104,9 +125,10 @@ impl Log<'_> {
         self,
         question: impl FnOnce(&mut Worker) -> Option<T> + Clone + Send + 'static,
     ) -> T {
+        let handle = &self.nodes.handle;
         loop {
-            let (thread, question) = (self.handle.threads.of_deciding(), question.clone());
-            if let Ok(Some(answer)) = self.handle.on_worker(thread, |it, _| question(it)).await {
+            let (thread, question) = (handle.threads.of_deciding(), question.clone());
+            if let Ok(Some(answer)) = handle.on_worker(thread, |it, _| question(it)).await {
                 return answer;
             }
             sleep(COMMIT_POLL).await;

@@ -2,6 +2,7 @@
 //!
 //! The first cache that works is used alone. A later one is called only while all before it have failed, and
 //! those are tried again and again. While none works, the last ROAs stay until they expire (RFC 8210 section 6).
+//! One node's path to a cache is no verdict on the cache.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -14,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use super::{Log, rtr};
+use super::{Log, relay, rtr};
 
 const MOST_ROAS: usize = 4_000_000;
 /// A ROA takes up to 27 bytes, and a node may hold several versions. That comes out of the budget's slack.
@@ -51,6 +52,8 @@ enum Finding {
         serial: u32,
         at: u64,
         lasts: Duration,
+        /// The node that holds the connection.
+        node: String,
     },
 }
 
@@ -84,18 +87,14 @@ pub(super) async fn run(log: Log<'_>, (rpki, most_roas): (Option<Rpki>, usize)) 
 async fn publish(log: Log<'_>, rpki: &Rpki, mut findings: watch::Receiver<Vec<Finding>>) {
     let inherited = log.writer().await.facts.roa_summary().cloned();
     let mut summary = inherited.unwrap_or_else(|| RoaSummary {
-        expires_at: unix_time() + rpki.startup_wait.as_secs(),
+        awaited_since: unix_time(),
         ..RoaSummary::default()
     });
     let began = Instant::now();
     loop {
         let found = findings.borrow_and_update().clone();
         let may_expire = summary.state == RoaState::Awaited || began.elapsed() >= GRACE;
-        let table = conclude(
-            &mut summary,
-            rpki.caches.iter().cloned().zip(found),
-            may_expire,
-        );
+        let table = conclude(&mut summary, rpki, found, may_expire.then(unix_time));
         let edit = |facts: &mut rib::Facts| {
             facts.set_roa_summary(summary.clone());
             table.iter().for_each(|it| facts.set_roas(it));
@@ -110,13 +109,16 @@ async fn publish(log: Log<'_>, rpki: &Rpki, mut findings: watch::Receiver<Vec<Fi
 }
 
 /// Brings `summary` up to date. Returns the ROAs that count, unless those in the log stay.
+/// Without the time, none expire.
 fn conclude(
     summary: &mut RoaSummary,
-    findings: impl Iterator<Item = (String, Finding)>,
-    may_expire: bool,
+    rpki: &Rpki,
+    findings: Vec<Finding>,
+    now: Option<u64>,
 ) -> Option<RoaTable> {
     let (before, mut chosen) = (std::mem::take(&mut summary.caches), None);
-    for (name, finding) in findings {
+    summary.fetched_by = None;
+    for (name, finding) in rpki.caches.iter().cloned().zip(findings) {
         let was = before.iter().find(|it| it.0 == name).map(|it| &it.1);
         let state = match finding {
             Finding::Data {
@@ -124,6 +126,7 @@ fn conclude(
                 serial,
                 at,
                 lasts,
+                node,
             } if chosen.is_none() => {
                 if !matches!(was, Some(CacheState::InUse(_))) {
                     info!(
@@ -132,7 +135,8 @@ fn conclude(
                     );
                 }
                 (summary.state, chosen) = (RoaState::Loaded, Some(table));
-                (summary.refreshed_at, summary.expires_at) = (at, at + lasts.as_secs());
+                (summary.refreshed_at, summary.expire_interval_s) = (at, lasts.as_secs());
+                summary.fetched_by = Some(node);
                 CacheState::InUse(serial)
             }
             Finding::Failed(reason) => {
@@ -145,13 +149,18 @@ fn conclude(
         };
         summary.caches.push((name, state));
     }
-    if chosen.is_some() || !may_expire || unix_time() < summary.expires_at {
+    let lasts_s = (rpki.expire).map_or(summary.expire_interval_s, |it| it.as_secs());
+    summary.expires_at = match summary.state {
+        RoaState::Awaited => summary.awaited_since + rpki.startup_wait.as_secs(),
+        RoaState::Loaded => summary.refreshed_at + lasts_s,
+        RoaState::Absent | RoaState::Expired => return None,
+    };
+    if chosen.is_some() || now < Some(summary.expires_at) {
         return chosen;
     }
     summary.state = match summary.state {
         RoaState::Awaited => RoaState::Absent,
-        RoaState::Loaded => RoaState::Expired,
-        RoaState::Absent | RoaState::Expired => return None,
+        _ => RoaState::Expired,
     };
     warn!("no RPKI cache has worked in time, so every route counts as not-found");
     Some(RoaTable::default())
@@ -187,25 +196,41 @@ impl Cache<'_> {
     }
 
     async fn keep_trying(self) {
-        let mut retry = FIRST_RETRY;
+        // The suspect is the node whose connection has just failed, if no other's has.
+        let (mut retry, mut suspect) = (FIRST_RETRY, None::<String>);
+        let name = &self.rpki.caches[self.number];
         loop {
-            let mut worked_since = None;
-            let Err(error) = self.follow(&mut worked_since).await;
-            if worked_since.is_some_and(|at| at.elapsed() >= LONGEST_RETRY) {
-                retry = FIRST_RETRY;
-                // A Serial Notify that crosses our query ends the connection, and is no reason to fail over.
-                if error.kind() != ErrorKind::TimedOut {
-                    continue;
+            let last = suspect.take();
+            let error = match relay::connect(self.log.nodes, name, last.as_deref()).await {
+                Err(error) => error,
+                Ok((stream, node)) => {
+                    let mut worked_since = None;
+                    let Err(error) = self.follow(stream, &node, &mut worked_since).await;
+                    let has_worked = worked_since.is_some_and(|at| at.elapsed() >= LONGEST_RETRY);
+                    if has_worked {
+                        retry = FIRST_RETRY;
+                    }
+                    if rtr::may_be_transient(&error) && (has_worked || last.is_none()) {
+                        let may_have_restarted = has_worked && error.kind() != ErrorKind::TimedOut;
+                        suspect = (!may_have_restarted).then_some(node);
+                        continue;
+                    }
+                    error
                 }
-            }
+            };
             self.report(Finding::Failed(rtr::describe(&error)));
             sleep(retry).await;
             retry = LONGEST_RETRY.min(2 * retry);
         }
     }
 
-    async fn follow(self, worked_since: &mut Option<Instant>) -> io::Result<Infallible> {
-        let mut connection = rtr::connect(&self.rpki.caches[self.number], self.most_roas).await?;
+    async fn follow(
+        self,
+        stream: impl relay::Stream,
+        node: &str,
+        worked_since: &mut Option<Instant>,
+    ) -> io::Result<Infallible> {
+        let mut connection = rtr::Connection::new(stream, self.most_roas);
         loop {
             let asked = Instant::now();
             connection.query().await?;
@@ -218,7 +243,8 @@ impl Cache<'_> {
                 table: connection.table.clone(),
                 serial: connection.serial(),
                 at: unix_time(),
-                lasts: self.rpki.expire.unwrap_or(expire),
+                lasts: expire,
+                node: node.to_owned(),
             });
             sleep_until(asked + LEAST_QUERY_GAP).await;
             connection.table.share_with(&self.log.writer().await.facts);
@@ -232,4 +258,34 @@ fn unix_time() -> u64 {
         .elapsed()
         .unwrap_or_default()
         .as_secs()
+}
+
+#[test]
+fn the_configuration_in_force_says_when_roas_expire() {
+    let rpki = |expire_s: Option<u64>| Rpki {
+        caches: vec!["192.0.2.53:3323".to_owned()],
+        refresh: FIRST_RETRY,
+        expire: expire_s.map(Duration::from_secs),
+        startup_wait: Duration::ZERO,
+    };
+    for (later, lasts_s) in [(Some(86_400), 86_400), (Some(10), 10), (None, 7200)] {
+        let data = Finding::Data {
+            table: RoaTable::default(),
+            serial: 1,
+            at: 1000,
+            lasts: Duration::from_secs(7200),
+            node: "a".to_owned(),
+        };
+        let mut summary = RoaSummary::default();
+        conclude(&mut summary, &rpki(Some(15)), vec![data], Some(1000));
+        for (now, state) in [(999, RoaState::Loaded), (1000, RoaState::Expired)] {
+            conclude(
+                &mut summary,
+                &rpki(later),
+                vec![Finding::Idle],
+                Some(now + lasts_s),
+            );
+            assert_eq!(summary.state, state);
+        }
+    }
 }

@@ -8,20 +8,19 @@ use std::time::Duration;
 use rib::facts::{Roa, RoaError, RoaTable};
 use rpki::rtr::client::{Client, PayloadError, PayloadTarget, PayloadUpdate};
 use rpki::rtr::payload::{Action, Payload, Timing};
-use rpki::rtr::{pdu::SerialNotify, state::State};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
-use tokio::net::TcpStream;
+use rpki::rtr::state::State;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
+
+use super::notify::{Next, WithoutNotify};
 
 /// Version 2 adds only ASPA, whose PDU has changed between its drafts.
 const VERSION: u8 = 1;
-const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A million ROAs take this long at 6 Mbit/s.
 const EXCHANGE_TIME: Duration = Duration::from_secs(30);
-const BUFFER_BYTES: usize = 16 << 10;
 
 pub(super) struct Connection<S> {
-    socket: BufReader<S>,
+    socket: WithoutNotify<S>,
     most_roas: usize,
     state: Option<State>,
     /// As of the last End of Data.
@@ -29,16 +28,10 @@ pub(super) struct Connection<S> {
     pub(super) timing: Timing,
 }
 
-pub(super) async fn connect(cache: &str, most_roas: usize) -> io::Result<Connection<TcpStream>> {
-    let socket = within(CONNECT_TIME, TcpStream::connect(cache)).await?;
-    socket.set_nodelay(true)?;
-    Ok(Connection::new(socket, most_roas))
-}
-
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    fn new(socket: S, most_roas: usize) -> Self {
+    pub(super) fn new(socket: S, most_roas: usize) -> Self {
         Connection {
-            socket: BufReader::with_capacity(BUFFER_BYTES, socket),
+            socket: WithoutNotify::new(socket),
             most_roas,
             state: None,
             table: RoaTable::default(),
@@ -52,21 +45,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Waits for a Serial Notify, or for `longest`.
     pub(super) async fn await_news(&mut self, longest: Duration) -> io::Result<()> {
-        if timeout(longest, self.socket.fill_buf()).await.is_err() {
+        if self.socket.notified.is_some_and(|it| it != self.serial()) {
             return Ok(());
         }
-        let read_all = async {
-            SerialNotify::read(&mut self.socket).await?;
-            while !self.socket.buffer().is_empty() {
-                SerialNotify::read(&mut self.socket).await?;
-            }
-            Ok(())
-        };
-        within(CONNECT_TIME, read_all).await
+        let next = std::future::poll_fn(|context| self.socket.poll_next(context));
+        match timeout(longest, next).await.ok().transpose()? {
+            None | Some(Next::SerialNotify) => Ok(()),
+            Some(Next::Other) => Err(io::Error::new(
+                ErrorKind::ConnectionAborted,
+                "it sent a PDU that answers no query",
+            )),
+        }
     }
 
     /// Brings `table` up to date: the first time by a Reset Query, and then by Serial Queries.
     pub(super) async fn query(&mut self) -> io::Result<()> {
+        self.socket.notified = None;
         let refusal = std::cell::OnceCell::new();
         let target = Draft {
             table: self.table.clone(),
@@ -155,6 +149,12 @@ async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -
     timeout(limit, guarded).await?
 }
 
+/// Whether a cache that works could fail like this: as it restarts, or on a faulty path.
+pub(super) fn may_be_transient(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidData, Other, QuotaExceeded};
+    !matches!(error.kind(), InvalidData | QuotaExceeded | Other)
+}
+
 /// What the operator is told.
 pub(super) fn describe(error: &io::Error) -> String {
     let text = error.to_string();
@@ -226,6 +226,31 @@ mod tests {
             let (outcome, count) = after_two_roas(&bytes).await;
             assert!(outcome.clone().unwrap_err().contains(reason), "{outcome:?}");
             assert_eq!(count, 2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_serial_notify_may_come_before_any_pdu_and_is_not_lost() {
+        let (whole, refresh) = (answer(1, &[[1, 1, 24]]), Duration::from_secs(30));
+        for (at, serial, is_news) in [
+            (0, 1, false),
+            (0, 2, true),
+            (8, 2, true),
+            (28, 2, true),
+            (52, 2, true),
+        ] {
+            let (ours, mut theirs) = tokio::io::duplex(9);
+            let bytes = [&whole[..at], &pdu(0, 1, &[serial; 4]), &whole[at..]].concat();
+            let (mut connection, began) = (Connection::new(ours, 3), tokio::time::Instant::now());
+            let follow = async {
+                connection.query().await?;
+                connection.await_news(refresh).await
+            };
+            tokio::try_join!(theirs.write_all(&bytes), follow).unwrap();
+            assert_eq!(
+                (connection.table.count(), began.elapsed() < refresh),
+                (1, is_news)
+            );
         }
     }
 

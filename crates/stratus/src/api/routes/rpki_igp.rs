@@ -188,7 +188,7 @@ pub(crate) fn covering(facts: &Facts, prefix: Prefix) -> Vec<Roa> {
     }))
 }
 
-fn rpki_of(facts: &Facts, config: &Config, fetched_by: String) -> Rpki {
+fn rpki_of(facts: &Facts, config: &Config, writer: String) -> Rpki {
     let (summary, now) = (
         facts.roa_summary().cloned().unwrap_or_default(),
         unix_time().as_secs(),
@@ -218,7 +218,7 @@ fn rpki_of(facts: &Facts, config: &Config, fetched_by: String) -> Rpki {
     let [ipv4_roas, ipv6_roas] = facts.roa_counts();
     Rpki {
         state: state.to_owned(),
-        fetched_by,
+        fetched_by: summary.fetched_by.unwrap_or(writer),
         ipv4_roas,
         ipv6_roas,
         age_s: (summary.refreshed_at > 0).then(|| now.saturating_sub(summary.refreshed_at)),

@@ -13,11 +13,12 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 19] = [
+const SOURCES: [&str; 20] = [
     "bgp/src",
     "bmp/src/followed.rs",
     "bmp/src/peer.rs",
     "stratus/src/api/bmp",
+    "stratus/src/outside",
     "cluster/src",
     "ids/src",
     "node/src",
