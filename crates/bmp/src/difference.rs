@@ -1,25 +1,15 @@
-//! Comparing an excerpt with the mirror, and writing the UPDATEs that make up the difference.
+//! Comparing an excerpt with the mirror, to find the routes that the collector must be sent.
 
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::task::Poll;
 
-use bgp::{ByFamily, Dialect, Families, Family, Format, Key, Payload, Reader, Route, with_format};
+use bgp::Key;
 use config::LocationId;
 use rib::inspect::{Excerpt, Importer, bucket_of};
 
 use crate::followed::{Followed, Read, Table};
-use crate::message::About;
 use crate::mirror::{ABSENT, ACCEPTED, Digest, Held, RECEIVED};
-
-/// A key, its path id and its payload.
-type Named = (Key, u32, Vec<u8>);
-
-/// An attribute set, and its hash.
-type Hashed<'a> = (&'a [u8], u64);
-
-/// The routes to send, with their attribute set, by version, family and the hash of that set. Withdrawals have none.
-type Updates = BTreeMap<(usize, Family, Option<u64>), (Vec<u8>, Vec<Named>)>;
+use crate::updates::{Hashed, Updates};
 
 /// A comparison that is under way. Import policy can be slow, so it is done in steps.
 pub struct Comparison {
@@ -30,7 +20,7 @@ pub struct Comparison {
     bytes_done: usize,
     /// The mirror's new shard.
     held: Vec<u8>,
-    updates: Updates,
+    pub(crate) updates: Updates,
 }
 
 impl Comparison {
@@ -43,7 +33,7 @@ impl Comparison {
             rows_done: 0,
             bytes_done: 0,
             held: Vec::new(),
-            updates: Updates::new(),
+            updates: Updates::default(),
         }
     }
 
@@ -64,7 +54,7 @@ impl Comparison {
                 return false;
             }
             self.rows_done += 1;
-            if self.rows_done.is_multiple_of(16) && must_pause() {
+            if self.updates.is_full() || self.rows_done.is_multiple_of(16) && must_pause() {
                 return false;
             }
         }
@@ -167,27 +157,6 @@ impl Comparison {
         self.bytes_done += len;
         Poll::Ready(())
     }
-
-    /// Writes what it has found.
-    pub(crate) fn write(&self, about: &About<'_>, out: &mut Vec<u8>) {
-        // It can carry whatever any peer may have sent.
-        let dialect = Dialect {
-            families: Families::ALL,
-            four_byte_as: true,
-            max_message: bgp::MAX_EXTENDED_MESSAGE,
-            add_path_out: about.up.add_path,
-            extended_next_hop: Families::ALL,
-            most_labels: ByFamily::all(bgp::MOST_LABELS),
-            ..Dialect::default()
-        };
-        let mut updates = Vec::new();
-        for ((version, family, hash), (attrs, routes)) in &self.updates {
-            guard::progress();
-            updates.clear();
-            with_format!(*family, F => encode::<F>(&mut updates, hash.map(|_| &attrs[..]), routes, &dialect));
-            about.routes(out, *version == ACCEPTED, &updates);
-        }
-    }
 }
 
 fn digest(attrs: Option<Hashed<'_>>, payload: &[u8], hasher: &RandomState) -> Digest {
@@ -208,28 +177,6 @@ fn note(
     attrs: Option<Hashed<'_>>,
 ) {
     if table.is_sent[version] {
-        let (attrs, hash) = attrs.unzip();
-        let alike = updates.entry((version, route.key.family(), hash));
-        let (_, routes) = alike.or_insert_with(|| (attrs.unwrap_or_default().to_vec(), Vec::new()));
-        routes.push((route.key.clone(), route.path_id, route.payload.to_vec()));
-    }
-}
-
-fn encode<F: Format>(out: &mut Vec<u8>, attrs: Option<&[u8]>, routes: &[Named], dialect: &Dialect) {
-    let routes = Vec::from_iter(routes.iter().map(|(key, path_id, payload)| Route::<F> {
-        key: key.of::<F>().expect("they were sorted by family"),
-        payload: F::Payload::read(&mut Reader::new(payload)).expect("a table wrote it"),
-        path_id: *path_id,
-    }));
-    let Some(attrs) = attrs else {
-        return Route::withdraw(out, &routes, dialect);
-    };
-    if Route::announce(out, attrs, &routes, dialect).is_err() {
-        // A route that fits no UPDATE must not leave its predecessor behind.
-        for route in routes.chunks(1) {
-            if Route::announce(out, attrs, route, dialect).is_err() {
-                Route::withdraw(out, route, dialect);
-            }
-        }
+        updates.add(version, route, attrs);
     }
 }

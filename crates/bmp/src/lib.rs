@@ -12,6 +12,7 @@ mod message;
 mod mirror;
 mod monitor;
 mod peer;
+mod updates;
 
 pub use difference::Comparison;
 pub use followed::{Read, Table};

@@ -118,7 +118,7 @@ impl Monitor {
         reads
     }
 
-    /// Goes on with a comparison until `must_pause` says so. Returns whether it is done.
+    /// Goes on with a comparison until `must_pause` says so, or there is output to take. Returns whether it is done.
     pub fn compare(
         &mut self,
         (comparison, importer): (&mut Comparison, &mut Importer),
@@ -129,16 +129,14 @@ impl Monitor {
             .tables
             .get_mut(&comparison.read.table)
             .expect("it named this read");
-        if !comparison.step(table, (importer, &self.hasher), must_pause) {
+        let is_done = comparison.step(table, (importer, &self.hasher), must_pause);
+        if is_done || comparison.updates.is_full() {
+            let up = &table.up;
+            (comparison.updates).write(&About { up, time }, &mut self.output);
+        }
+        if !is_done {
             return false;
         }
-        comparison.write(
-            &About {
-                up: &table.up,
-                time,
-            },
-            &mut self.output,
-        );
         let read = comparison.read.clone();
         if read.after.is_none() {
             table.unread.remove(&read.shard);
@@ -184,6 +182,11 @@ impl Monitor {
             }
             .statistics(&mut self.output, &table.counts);
         }
+    }
+
+    /// Whether [`Monitor::take_output`] would give any bytes.
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty()
     }
 
     /// The stream's next bytes.

@@ -17,8 +17,8 @@ const REJECTED: u8 = 3;
 const DIALECT: Dialect = Dialect {
     families: Families::ALL,
     four_byte_as: true,
-    max_message: bgp::MAX_MESSAGE,
-    accepts_extended: false,
+    max_message: bgp::MAX_EXTENDED_MESSAGE,
+    accepts_extended: true,
     add_path_in: Families::ALL,
     add_path_out: Families::NONE,
     extended_next_hop: Families::ALL,
@@ -126,6 +126,8 @@ struct Bench {
     held: Held,
     ends_of_rib: usize,
     cut_reads: usize,
+    routes_per_read: usize,
+    longest_output: usize,
 }
 
 impl Bench {
@@ -158,6 +160,15 @@ impl Bench {
             held: Held::new(),
             ends_of_rib: 0,
             cut_reads: 0,
+            routes_per_read: 3,
+            longest_output: 0,
+        }
+    }
+
+    fn receive(&mut self, message: &[u8]) {
+        if let Ok(Message::Update(update)) = Decoder::default().decode(message, &DIALECT) {
+            (update.withdrawn()).for_each(|it| self.routes.withdraw(it, |_, _| {}));
+            (update.received()).for_each(|(attrs, it)| self.routes.announce(attrs, it, |_, _| {}));
         }
     }
 
@@ -196,13 +207,14 @@ impl Bench {
             },
             TIME,
         );
+        let mut output = self.monitor.take_output();
         for _ in 0..reads {
             let Some(read) = self.monitor.reads(1, |_| true).pop() else {
                 break;
             };
             let window = Window {
                 keys: Keys::After(read.shard..read.shard + 1, read.after.clone()),
-                most_routes: 3,
+                most_routes: self.routes_per_read,
                 most_bytes: 1 << 20,
                 most_bytes_of_a_key: 1 << 20,
             };
@@ -211,12 +223,15 @@ impl Bench {
             let excerpt = picker.finish();
             self.cut_reads += usize::from(excerpt.cut_at.is_some());
             let mut comparison = Comparison::new(read, excerpt);
-            while !self
-                .monitor
-                .compare((&mut comparison, &mut self.importer), TIME, &|| true)
-            {}
+            let mut is_done = false;
+            while !is_done {
+                let state = (&mut comparison, &mut self.importer);
+                is_done = self.monitor.compare(state, TIME, &|| true);
+                let more = self.monitor.take_output();
+                self.longest_output = self.longest_output.max(more.len());
+                output.extend(more);
+            }
         }
-        let output = self.monitor.take_output();
         let mut rest = &output[..];
         while let Some(&[3, a, b, c, d, kind, _, flags]) = rest.first_chunk() {
             let message = rest
@@ -243,18 +258,10 @@ fn a_collector_ends_up_with_every_family_before_and_after_policy_and_a_takeover_
             for _ in 0..[1, 5, 30, 100][rng.random_range(0..4)] {
                 let family = Families::ALL.iter().choose(&mut rng).unwrap();
                 let community = rng.random_bool(0.7).then(|| rng.random_range(1..=REJECTED));
-                let (message, mut decoder) =
-                    (update(family, community, &mut rng), Decoder::default());
+                let message = update(family, community, &mut rng);
                 apply(&mut due, false, &message, None);
                 apply(&mut due, true, &message, Some(REJECTED));
-                if let Ok(Message::Update(update)) = decoder.decode(&message, &DIALECT) {
-                    update
-                        .withdrawn()
-                        .for_each(|it| bench.routes.withdraw(it, |_, _| {}));
-                    update
-                        .received()
-                        .for_each(|(attrs, it)| bench.routes.announce(attrs, it, |_, _| {}));
-                }
+                bench.receive(&message);
             }
             let catches_up = round % 10 == 0;
             bench.round(
@@ -286,4 +293,39 @@ fn a_collector_ends_up_with_every_family_before_and_after_policy_and_a_takeover_
         bench.round(usize::MAX, rng.random());
         assert_eq!(bench.held, Held::new());
     }
+}
+
+/// A /48 of one /32, with a further attribute of type 200.
+fn with_attribute(number: u16, flags: u8, len: u16) -> Vec<u8> {
+    let attrs = [
+        &[0x80, 14, 32, 0, 2, 1, 16][..],
+        &[0x20; 16],
+        &[0, 0, 0, 0, 0, 48, 0x24, 0, 0, 1],
+        &number.to_be_bytes(),
+        b"\x40\x01\x01\0\x40\x02\0\x40\x05\x04\0\0\0\x64\xc0\x08\x04\0\x01\0\x01",
+        &[flags | 0x10, 200],
+        &len.to_be_bytes(),
+        &vec![0; len.into()],
+    ]
+    .concat();
+    let [whole, of_attrs] = [23, 0].map(|it| (it + attrs.len() as u16).to_be_bytes());
+    [&[0xff; 16][..], &whole, &[2, 0, 0], &of_attrs, &attrs].concat()
+}
+
+#[test]
+fn routes_that_each_fill_an_update_are_written_a_few_at_a_time() {
+    let mut bench = Bench::new();
+    bench.routes_per_read = 4096;
+    (0..100).for_each(|it| bench.receive(&with_attribute(it, 0xc0, 65_436)));
+    assert!(bench.round(usize::MAX, 1) > 6 << 20);
+    assert_eq!(bench.held.len(), 200);
+    assert!(bench.longest_output < 512 << 10, "{}", bench.longest_output);
+}
+
+#[test]
+fn the_list_of_dropped_attributes_is_not_sent() {
+    let mut bench = Bench::new();
+    bench.receive(&with_attribute(0, 0x80, 3));
+    bench.round(usize::MAX, 1);
+    assert_eq!(bench.held.len(), 2);
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::ledger::Ledger;
 pub use self::{
     costs::{CostSummary, CostTable},
-    roas::{CacheState, Roa, RoaError, RoaState, RoaSummary, RoaTable},
+    roas::{CacheState, Roa, RoaChanges, RoaError, RoaState, RoaSummary, RoaTable},
 };
 
 /// The owner of this shard writes the facts, so the log fences a former writer off (I3).

@@ -3,7 +3,7 @@
 //! A *block* is the prefixes of eight lengths under one prefix, such as the /17 to /24 of a /16. Its ROAs
 //! lie side by side in one page. So validating a /24 reads three pages, of which two are always in the cache.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bgp::{AttrView, Family, Prefix};
 use config::{Destination, Validity};
@@ -13,6 +13,9 @@ use super::{Facts, Page, ROA_PAGES, ROA_SUMMARY, page_of};
 
 /// Sixteen times the mean of the largest table. It bounds an entry of the log, and the work for one change.
 const MOST_IN_PAGE: usize = 16_384;
+
+/// The most prefixes that [`RoaChanges`] lists.
+const MOST_CHANGES: usize = 16_384;
 
 /// A validated ROA payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,17 +89,26 @@ pub enum RoaError {
 /// An address, left-aligned, in as few bytes as its family needs.
 trait Bits: Copy + Ord {
     fn of(bits: u128) -> Self;
+    fn widened(self) -> (Family, u128);
 }
 
 impl Bits for u32 {
     fn of(bits: u128) -> u32 {
         (bits >> 96) as u32
     }
+
+    fn widened(self) -> (Family, u128) {
+        (Family::Ipv4, u128::from(self) << 96)
+    }
 }
 
 impl Bits for (u64, u64) {
     fn of(bits: u128) -> (u64, u64) {
         ((bits >> 64) as u64, bits as u64)
+    }
+
+    fn widened(self) -> (Family, u128) {
+        (Family::Ipv6, u128::from(self.0) << 64 | u128::from(self.1))
     }
 }
 
@@ -168,6 +180,32 @@ fn roas_of<B>(rows: &[Row<B>], covered: Prefix) -> impl Iterator<Item = Roa> {
         max_length: it.max_length,
         asn: it.asn,
     })
+}
+
+/// The prefixes of the rows that only `ours` has.
+fn added<B: Bits>(ours: &[Row<B>], theirs: &[Row<B>]) -> impl Iterator<Item = Prefix> {
+    let rows = ours.iter().filter(|it| theirs.binary_search(it).is_err());
+    rows.filter_map(|row| {
+        let (family, bits) = row.bits.widened();
+        Prefix::from_bits(family, bits, row.length)
+    })
+}
+
+/// The prefixes whose ROAs differ between two versions.
+#[derive(Default)]
+pub struct RoaChanges {
+    prefixes: BTreeSet<Prefix>,
+    lengths: BTreeSet<u8>,
+}
+
+impl RoaChanges {
+    /// Whether any of them covers a destination.
+    pub fn cover(&self, to: Destination) -> bool {
+        to.unicast_prefix().is_some_and(|prefix| {
+            let mut lengths = self.lengths.range(..=prefix.len());
+            lengths.any(|&it| self.prefixes.contains(&shortened(prefix, it)))
+        })
+    }
 }
 
 impl Facts {
@@ -266,11 +304,18 @@ impl Facts {
             || !blocks(prefix).all(|it| self.shares_page(other, page_of(it, ROA_PAGES)))
     }
 
-    /// Whether the ROAs that cover a destination differ.
-    pub fn has_other_roas_for(&self, other: &Facts, to: Destination) -> bool {
-        to.unicast_prefix().is_some_and(|it| {
-            self.may_differ_for(other, it) && self.covering_roas(it) != other.covering_roas(it)
-        })
+    /// Where the ROAs differ from the `former`. None if that is too much to list.
+    pub fn roa_changes_since(&self, former: &Facts) -> Option<RoaChanges> {
+        let (mut changes, empty) = (RoaChanges::default(), RoaPage::default());
+        for number in ROA_PAGES.filter(|&it| !self.shares_page(former, it)) {
+            let [new, old] = [self, former].map(|it| it.roa_page(number).unwrap_or(&empty));
+            for (a, b) in [(new, old), (old, new)] {
+                (changes.prefixes).extend(added(&a.ipv4, &b.ipv4).chain(added(&a.ipv6, &b.ipv6)));
+            }
+            (changes.prefixes.len() <= MOST_CHANGES).then_some(())?;
+        }
+        changes.lengths = changes.prefixes.iter().map(|it| it.len()).collect();
+        Some(changes)
     }
 
     #[inline]
@@ -362,8 +407,6 @@ fn update<B: Bits>(rows: &mut Vec<Row<B>>, roa: Roa, is_announced: bool) -> Resu
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use bgp::{AsPath, Attributes, SegmentKind};
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -395,6 +438,7 @@ mod tests {
             let mut facts = Facts::default();
             facts.set_roas(&table);
             assert_eq!(facts.roa_counts().iter().sum::<usize>(), all.len());
+            let changes = Facts::default().roa_changes_since(&facts).unwrap();
             for _ in 0..100 {
                 let (route, last) = (prefix(rng), rng.random_range(0..4));
                 let mut attrs = Attributes::new([10, 0, 0, 1].into());
@@ -415,6 +459,7 @@ mod tests {
                     Some(false) => Validity::Invalid,
                     Some(true) => Validity::Valid,
                 };
+                assert_eq!(changes.cover(route.into()), !over.is_empty());
                 let found = facts.validity(route.into(), &attrs.to_bytes(), 3);
                 assert_eq!((found, facts.covering_roas(route)), (Some(expected), over));
                 states.insert(expected.to_string());

@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
+use cluster::NodeId;
 use tcp::{Event, Transmit};
 use tokio::sync::mpsc;
 
+use super::{Ask, questions};
 use crate::api::Api;
 use crate::api::model::CollectorState;
+use crate::api::questions::Question;
 
 /// Every path carries this, so no "too big" has to find its way to the speaker.
 const MTU: u16 = 1280;
@@ -21,6 +24,8 @@ const MOST_QUEUED_BYTES: u64 = 512 << 10;
 const IGNORED_BYTES: u64 = 1024;
 const DEAD_AFTER: Duration = Duration::from_secs(30);
 const STALLED_AFTER: Duration = Duration::from_secs(3);
+/// What has gone unanswered for so long is sent again through the next node.
+const PATH_TIMEOUT: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the follower hands over.
@@ -39,6 +44,10 @@ pub(super) struct Connection<'a> {
     is_open: bool,
     written: u64,
     heard_at: Instant,
+    /// The node through which its frames leave.
+    egress: &'a mut NodeId,
+    /// Since when the collector owes an answer to what has left there.
+    unanswered_since: Option<Instant>,
 }
 
 impl<'a> Connection<'a> {
@@ -47,6 +56,7 @@ impl<'a> Connection<'a> {
         local: SocketAddr,
         remote: SocketAddr,
         frames: &'a mut mpsc::Receiver<Vec<Bytes>>,
+        egress: &'a mut NodeId,
     ) -> Self {
         let (settings, now) = (
             tcp::Settings {
@@ -68,6 +78,8 @@ impl<'a> Connection<'a> {
             is_open: false,
             written: 0,
             heard_at: now,
+            egress,
+            unanswered_since: None,
         }
     }
 
@@ -152,7 +164,7 @@ impl<'a> Connection<'a> {
             if self.tcp.disowns(segment) {
                 reset = segment.reset_reply();
             }
-            self.heard_at = now;
+            (self.heard_at, self.unanswered_since) = (now, None);
             self.tcp.handle_segment(segment, now);
         }
         self.send(Vec::from_iter(reset)).await;
@@ -182,10 +194,31 @@ impl<'a> Connection<'a> {
     async fn flush(&mut self) -> anyhow::Result<()> {
         let now = Instant::now();
         let due = Vec::from_iter(std::iter::from_fn(|| self.tcp.poll_transmit(now)));
+        if !due.is_empty() {
+            if self
+                .unanswered_since
+                .take_if(|it| now >= *it + PATH_TIMEOUT)
+                .is_some()
+            {
+                self.change_egress().await;
+            }
+            // Nothing answers a bare ACK.
+            if !self.is_open || self.tcp.acked() < self.written {
+                self.unanswered_since.get_or_insert(now);
+            }
+        }
         self.send(due).await;
         self.handle_events(
             "it does not answer; check that it and the service address can reach each other",
         )
+    }
+
+    /// Moving the whole connection instead would cost a dump.
+    async fn change_egress(&mut self) {
+        if let Some(view) = self.api.glance().await {
+            let next = (view.map.in_service()).min_by_key(|&it| (it <= *self.egress, it));
+            *self.egress = next.unwrap_or(*self.egress);
+        }
     }
 
     pub(super) async fn reset(self) {
@@ -193,17 +226,20 @@ impl<'a> Connection<'a> {
             .await;
     }
 
-    /// Steering knows the gateways, and sends nothing without its lease.
+    /// To TCP, a thread or a node that does not answer is ordinary loss.
     async fn send(&self, all: Vec<Transmit>) {
         let frames = Vec::from_iter(
             all.into_iter()
                 .flat_map(|it| self.port.frames_to_relay(it, TTL, None)),
         );
-        if !frames.is_empty() {
-            let handle = &self.api.handle;
-            let send = move |it: &mut node::Worker, now| it.send_frames(&frames, now);
-            // To TCP, a thread that does not answer is ordinary loss.
-            _ = handle.on_worker(handle.threads.of_steering(), send).await;
+        if frames.is_empty() {
+            return;
+        }
+        if *self.egress == NodeId::of(&self.api.handle.name) {
+            _ = questions::send(&self.api.handle, frames).await;
+        } else {
+            let question = Question::Bmp(Ask::Send(frames));
+            self.api.try_to_ask::<bool>(*self.egress, question).await;
         }
     }
 }

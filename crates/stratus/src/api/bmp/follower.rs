@@ -102,10 +102,11 @@ impl<'a> Follower<'a> {
 
     /// ROAs change every minute or so, which is too often to read all tables again.
     async fn follow_roas(&mut self, former: &Facts, facts: &Facts) {
+        let Some(changes) = facts.roa_changes_since(former) else {
+            return self.monitor().handle_new_import();
+        };
         for ShardId(shard) in ShardId::all() {
-            (self.monitor()).import_again(shard, |key| {
-                facts.has_other_roas_for(former, destination(key))
-            });
+            (self.monitor()).import_again(shard, |key| changes.cover(destination(key)));
             tokio::task::yield_now().await;
         }
     }
@@ -116,6 +117,8 @@ impl<'a> Follower<'a> {
         let bytes = self.monitor().take_output();
         if !bytes.is_empty() {
             self.outlet.send(Output::Bytes(bytes.into())).await?;
+            // No more is written until there is room for it.
+            self.outlet.reserve().await?;
         }
         Ok(())
     }
@@ -217,17 +220,19 @@ impl<'a> Follower<'a> {
         mut importer: Importer,
     ) -> anyhow::Result<Importer> {
         for (read, excerpt) in answers {
-            let monitor = self.monitor.take().expect("a bug ends the connection");
-            let (state, time) = (
-                (monitor, Comparison::new(read, excerpt), importer),
-                unix_time(),
-            );
-            let done = in_slices(state, |(monitor, comparison, importer), must_pause| {
-                monitor.compare((comparison, importer), time, must_pause)
-            });
-            let done = done.await?;
-            (self.monitor, importer) = (Some(done.0), done.2);
-            self.flush().await?;
+            let (mut comparison, mut is_done) = (Comparison::new(read, excerpt), false);
+            let time = unix_time();
+            while !is_done {
+                let monitor = self.monitor.take().expect("a bug ends the connection");
+                let state = (monitor, comparison, importer);
+                let state = in_slices(state, |(monitor, comparison, importer), must_pause| {
+                    is_done = monitor.compare((comparison, importer), time, must_pause);
+                    is_done || monitor.has_output()
+                });
+                let state = state.await?;
+                (self.monitor, comparison, importer) = (Some(state.0), state.1, state.2);
+                self.flush().await?;
+            }
         }
         Ok(importer)
     }

@@ -27,6 +27,7 @@ use self::follower::Follower;
 pub(super) use self::questions::{Ask, answer};
 pub(super) use self::status::{list, metrics};
 use super::model::{Collector, CollectorState};
+use super::questions::Question;
 use super::{Api, lock};
 use crate::clock::POLL_INTERVAL;
 
@@ -38,6 +39,8 @@ const LEAST_BACKOFF: Duration = Duration::from_millis(500);
 const MOST_BACKOFF: Duration = Duration::from_secs(30);
 /// How long a collector has to take the Termination message.
 const CLOSING_TIME: Duration = Duration::from_millis(300);
+/// How long a new speaker waits for the last one to notice, and to send that.
+const HAND_OVER_TIME: Duration = Duration::from_secs(1);
 const QUEUED_BATCHES: usize = 64;
 
 /// The collectors that this node speaks to: the state of each, and where its frames go.
@@ -141,16 +144,29 @@ async fn is_cluster_stopping(api: &Api) -> bool {
     asked.await.unwrap_or(false)
 }
 
+/// Our SYN would end the last speaker's connection before its Termination message.
+async fn await_last_speaker(api: &Api, collector: SocketAddr) {
+    let speaks = |it: &Collector| it.address == collector && *it.speaker != *api.handle.name;
+    while let Some(view) = api.glance().await {
+        let poll = api.ask_all::<Vec<Collector>>(&view.map, Question::Bmp(Ask::Collectors));
+        if !poll.await.answers.iter().flat_map(|it| &it.1).any(speaks) {
+            return;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Keeps one collector connected, until the sender of `stopped` is dropped.
 async fn speak(api: Api, terms: Terms, mut stopped: watch::Receiver<()>) {
     let (address, (inlet, mut frames)) = (terms.collector.address, mpsc::channel(QUEUED_BATCHES));
     let state = Collector::new(address, &api.handle.name, CollectorState::Connecting);
     lock(&api.speaking).insert(address, (state, inlet));
-    let mut backoff = LEAST_BACKOFF;
+    _ = tokio::time::timeout(HAND_OVER_TIME, await_last_speaker(&api, address)).await;
+    let (mut backoff, mut egress) = (LEAST_BACKOFF, NodeId::of(&api.handle.name));
     loop {
         let (began, mut connection) = (
             Instant::now(),
-            Connection::new(&api, terms.local, address, &mut frames),
+            Connection::new(&api, terms.local, address, &mut frames, &mut egress),
         );
         let opened = tokio::select! {
             opened = connection.open() => opened,

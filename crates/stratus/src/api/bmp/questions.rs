@@ -26,6 +26,8 @@ pub(in crate::api) enum Ask {
     Frames(Vec<Bytes>),
     /// The collectors that the node speaks to.
     Collectors,
+    /// Frames for a collector that does not answer the speaker's own.
+    Send(Vec<Vec<u8>>),
 }
 
 pub(in crate::api) async fn answer(api: &Api, ask: Ask) -> Result<Bytes, NoAnswer> {
@@ -51,10 +53,17 @@ pub(in crate::api) async fn answer(api: &Api, ask: Ask) -> Result<Bytes, NoAnswe
                 .for_each(|it| _ = it.1.try_send(frames.clone()));
             encode(&true)
         }
+        Ask::Send(frames) => encode(&send(&api.handle, frames).await.is_ok()),
         Ask::Collectors => encode(&Vec::from_iter(
             lock(&api.speaking).values().map(|it| &it.0),
         )),
     })
+}
+
+/// Steering knows the gateways, and sends nothing without its lease.
+pub(super) async fn send(handle: &Handle, frames: Vec<Vec<u8>>) -> Result<(), NoAnswer> {
+    let send = move |it: &mut node::Worker, now| it.send_frames(&frames, now);
+    handle.on_worker(handle.threads.of_steering(), send).await
 }
 
 pub(super) async fn read(
