@@ -31,6 +31,8 @@ pub enum Site {
     Writer,
     /// The showing of a route to an operator.
     Show,
+    /// The reading of a BGP-LS route for the IGP's costs.
+    Topology,
 }
 
 /// What it does.

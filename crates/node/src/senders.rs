@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
+pub use rib::facts::Producer;
 use serde::{Deserialize, Serialize};
 
 /// A peer that owes no End-of-RIB counts as done when its table has not grown for this long.
@@ -58,15 +59,4 @@ pub(crate) struct Missing {
     /// The number of the restart, and for how long it has waited.
     pub(crate) waited: Option<(u32, Duration)>,
     pub(crate) outages: Vec<Outage>,
-}
-
-/// A session that has sent BGP-LS routes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Producer {
-    /// Its peer.
-    pub address: IpAddr,
-    /// The session.
-    pub session: rib::SessionId,
-    /// It has sent End-of-RIB for them.
-    pub is_whole: bool,
 }

@@ -1,15 +1,17 @@
 //! The edge by which [facts from outside](rib::facts) come in. All but [`Worker::facts`] is for the deciding thread.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bgp::Family;
 use bytes::Bytes;
 use config::Config;
 use rib::facts::RoaState;
-use rib::{Decided, Facts, LogIndex, ShardId};
+use rib::inspect::{Excerpt, LinkStateChanges, Window};
+use rib::{Facts, LogIndex, PolicyVersion, ShardId};
 
 use super::Worker;
-use crate::deciding::{SessionCheck, WriterTerm};
+use crate::deciding::WriterTerm;
 use crate::senders::Producer;
 
 /// What the node that fetches the facts works from.
@@ -22,8 +24,10 @@ pub struct Writer {
     pub facts: Arc<Facts>,
     /// Its last transaction has yet to come back from the log.
     pub is_busy: bool,
-    /// What [`Worker::check_sessions`] began is over.
-    pub has_checked_sessions: bool,
+    /// How far its Loc-RIB has followed the log.
+    pub applied: LogIndex,
+    /// That of the configuration in force.
+    pub version: PolicyVersion,
     /// Every shard decides by the configuration in force.
     pub has_reached_config: bool,
     /// Its memory budget.
@@ -32,6 +36,15 @@ pub struct Writer {
     pub link_state_changes: usize,
     /// The established sessions that have BGP-LS routes.
     pub producers: Vec<Producer>,
+}
+
+/// The end of [`Worker::flush_link_state`].
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Flushed {
+    /// The shards for which it is done.
+    pub shards: BTreeSet<ShardId>,
+    /// The log up to here has their announcements.
+    pub index: LogIndex,
 }
 
 impl Worker {
@@ -61,7 +74,8 @@ impl Worker {
             config: Arc::clone(&view.config),
             facts: Arc::clone(table.facts()),
             is_busy: decider.facts.is_busy(),
-            has_checked_sessions: decider.session_check == SessionCheck::Done,
+            applied: table.applied(),
+            version: view.policy_version(),
             has_reached_config: table.oldest_version() >= view.policy_version(),
             budget_bytes: view.budget.total_bytes,
             link_state_changes: table.changes()[Family::LinkState as usize],
@@ -79,16 +93,44 @@ impl Worker {
         }
     }
 
-    /// Begins to make sure that no session among [`Writer::producers`] has ended before now.
-    pub fn check_sessions(&mut self) {
+    /// Begins to get the BGP-LS announcements for its shards that have been acknowledged so far into the log.
+    /// Once that is done, no session among [`Writer::producers`] has ended before now.
+    pub fn flush_link_state(&mut self) {
         if let Some((_, decider)) = (self.deciding.as_mut()).and_then(|it| it.touch().decider_mut())
         {
-            decider.session_check = SessionCheck::Wanted;
+            decider.flush.begin();
         }
     }
 
-    /// The BGP-LS routes of a shard.
-    pub fn link_state(&self, shard: ShardId) -> Option<Vec<Decided>> {
-        self.with_table(|table| table.decided_in(Family::LinkState, shard))
+    /// None until that is done.
+    pub fn flushed(&self) -> Option<Flushed> {
+        let (_, decider) = self.deciding.as_ref()?.stage.decider()?;
+        Some(Flushed {
+            shards: decider.flush.flushed()?.clone(),
+            index: self.with_table(|table| table.applied())?,
+        })
+    }
+
+    /// Whether the session of one of these goes on without any BGP-LS routes.
+    pub fn has_withdrawn_link_state(&self, former: &[Producer]) -> bool {
+        let stage = self.deciding.as_ref().map(|it| &it.stage);
+        let Some((stage, (_, decider))) = stage.zip(stage.and_then(|it| it.decider())) else {
+            return false;
+        };
+        let present = BTreeSet::from_iter(stage.producers().iter().map(|it| it.session));
+        former.iter().any(|it| {
+            let listed = decider.sources.get(&cluster::slot_of(it.address));
+            !present.contains(&it.session) && listed.is_some_and(|all| all.contains(&it.session))
+        })
+    }
+
+    /// Some of the BGP-LS routes.
+    pub fn link_state(&self, window: Window) -> Option<Excerpt> {
+        self.with_table(|table| table.link_state(window))
+    }
+
+    /// See [`rib::LocRib::record_link_state`].
+    pub fn record_link_state(&self, room_bytes: Option<usize>) -> Option<LinkStateChanges> {
+        (self.bus.threads.loc_rib().write()).record_link_state(room_bytes)
     }
 }

@@ -1,12 +1,37 @@
 //! The IGP as best paths need it: which prefixes it reaches, and at what cost from each location.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::Arc,
+};
 
 use bgp::{Family, Prefix};
 use config::{Config, Location, LocationId};
 use serde::{Deserialize, Serialize};
 
 use super::{COST_LAYOUT, COST_PAGES, COST_SUMMARY, Facts, Page, page_of};
+use crate::SessionId;
+
+/// A session that has sent BGP-LS routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Producer {
+    /// Its peer.
+    pub address: IpAddr,
+    /// The session.
+    pub session: SessionId,
+    /// It has sent End-of-RIB for them.
+    pub is_whole: bool,
+}
+
+/// Each location that learns its costs, with its routers. The reflector's own is the first.
+pub type Roots = Vec<(LocationId, Vec<IpAddr>)>;
+
+/// Those of a configuration.
+pub fn roots_of(config: &Config) -> Roots {
+    let learning = config.locations.iter().filter(|it| !it.routers.is_empty());
+    learning.map(|it| (it.id, it.routers.clone())).collect()
+}
 
 /// What the shortest-path searches have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,7 +42,7 @@ pub struct CostTable {
     pub rows: BTreeMap<Prefix, Vec<u32>>,
 }
 
-/// Where the costs have come from.
+/// Where the costs have come from. A new writer goes on from this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CostSummary {
     /// How many routers are reached.
@@ -26,6 +51,14 @@ pub struct CostSummary {
     pub roots: Vec<(LocationId, IpAddr)>,
     /// Why the costs do not follow BGP-LS at present, if they do not.
     pub frozen: Option<String>,
+    /// The locations for which it has found costs, or has found that it cannot.
+    pub wanted: Roots,
+    /// The producers whose tables are whole.
+    pub trusted: BTreeSet<Producer>,
+    /// Those that were when it last found costs, or that the routes yield none.
+    pub weighed: BTreeSet<SessionId>,
+    /// Until when a large loss of routers is doubted, in seconds since 1970. Zero once that is over.
+    pub doubted_until: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,13 +90,12 @@ pub(crate) enum Reach<'a> {
 }
 
 impl Reach<'_> {
-    /// The learned cost, or else the configured one.
+    /// The learned cost, or else the configured one. A location whose own are not known has those of `[igp]`.
     #[inline]
     pub(crate) fn cost(self, location: &Location, next_hop: IpAddr) -> u32 {
-        if let (Reach::Route(_, locations, costs), false) = (self, location.routers.is_empty())
-            && let Some(column) = locations.iter().position(|&it| it == location.id)
-        {
-            return costs[column];
+        if let (Reach::Route(_, locations, costs), false) = (self, location.routers.is_empty()) {
+            let column = locations.iter().position(|&it| it == location.id);
+            return costs[column.unwrap_or(0)];
         }
         location.igp.cost(next_hop)
     }
@@ -143,6 +175,12 @@ impl Facts {
         }
     }
 
+    /// Whether costs have been learned, and are about to be for the `routers` that `config` has.
+    pub fn awaits_costs_for(&self, config: &Config) -> bool {
+        let lacks_some = |it: &CostSummary| !it.wanted.starts_with(&roots_of(config));
+        self.page(COST_LAYOUT).is_some() && self.cost_summary().is_some_and(lacks_some)
+    }
+
     /// Replaces the summary.
     pub fn set_cost_summary(&mut self, summary: CostSummary) {
         self.pages_mut()[COST_SUMMARY] = Some(Arc::new(Page::CostSummary(summary)));
@@ -182,8 +220,8 @@ impl Facts {
         { COST_PAGES }.all(is_same)
     }
 
-    /// False if every next hop has the same [`Reach`] under both.
-    pub(crate) fn may_differ_in_costs(&self, other: &Facts) -> bool {
+    /// False if every next hop has the same route and costs under both.
+    pub fn may_differ_in_costs(&self, other: &Facts) -> bool {
         !(COST_LAYOUT..COST_PAGES.end).all(|it| self.shares_page(other, it))
     }
 }

@@ -22,6 +22,7 @@ pub use self::{
 pub use crate::{
     change_log::{Buckets, ChangeCursor, Changes, bucket_of},
     excerpt::{Excerpt, Keys, Nlri, Picker, Row, Window},
+    loc_rib::LinkStateChanges,
 };
 
 use bgp::{Family, Key, Membership, with_format};

@@ -13,14 +13,6 @@ use crate::{
 };
 
 impl LocRib {
-    /// Copies of one family's decisions in a shard.
-    pub fn decided_in(&self, family: bgp::Family, shard: crate::ShardId) -> Vec<Decided> {
-        with_format!(family, F => {
-            let all = self.tables.of::<F>(family).shard(shard);
-            Vec::from_iter(all.map(|(key, choice)| Decided::new(Clone::clone(key).into(), choice)))
-        })
-    }
-
     /// Copies the decisions that are in `window`.
     pub fn excerpt(&self, window: Window) -> Excerpt {
         self.pick(Picker::new(window))

@@ -181,9 +181,16 @@ impl Shards {
             && self.reconsidering.newest.roa_state() == RoaState::Awaited
     }
 
-    /// Whether IGP costs are to be learned, and none have been.
-    pub fn lacks_costs(&self) -> bool {
-        self.rules.newest.config.learns_igp() && self.reconsidering.newest.igp_prefixes().is_none()
+    /// Whether IGP costs are to be learned, and have yet to be from this producer's whole table.
+    pub fn lacks_costs_of(&self, producer: SessionId) -> bool {
+        let summary = self.reconsidering.newest.cost_summary();
+        self.rules.newest.config.learns_igp()
+            && !summary.is_some_and(|it| it.weighed.contains(&producer))
+    }
+
+    /// Whether a shard that is acquired now would lack the costs of some location, which are on their way.
+    pub fn awaits_costs(&self) -> bool {
+        (self.reconsidering.newest).awaits_costs_for(&self.rules.newest.config)
     }
 
     fn retarget(&mut self) {

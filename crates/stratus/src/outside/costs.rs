@@ -3,27 +3,20 @@
 //! A part of them would say that most next hops have gone. So the last costs stay while a producer's
 //! table is on its way in or out, and for a while if many routers vanish at once.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bgp::Key;
 use node::{Producer, Writer};
-use rib::ShardId;
-use rib::facts::{CostSummary, CostTable};
+use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::Log;
-use super::topology::{Roots, Topology};
+use super::snapshot::{self, Unread, guarded};
+use super::topology::Topology;
+use super::watch::{ImportWatch, LONGEST_DELAY, POLL, Watch};
+use crate::clock::unix_time;
 
-const POLL: Duration = Duration::from_millis(20);
-/// The routes are read when they have not changed between two looks, or after this long.
-const LONGEST_DELAY: Duration = Duration::from_secs(1);
-/// A new producer's table counts as whole when nothing has changed for this long after its End-of-RIB.
-const QUIET_AFTER_END: Duration = Duration::from_secs(1);
-/// The same for one that sends none. With End-of-RIB, this long after it is enough even without quiet.
-const QUIET_WITHOUT_END: Duration = Duration::from_secs(10);
 /// New costs can move most best paths. So the pause after them doubles while they keep coming (RFC 8405).
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -31,202 +24,210 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const DOUBT_TIME: Duration = Duration::from_secs(300);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
+/// Losses of prefixes that follow each other within this time may be one table on its way out.
+const LOSS_GAP: Duration = Duration::from_secs(5);
 
-pub(super) const TOO_LARGE: &str = "the IGP is too large for `memory.budget_mib`";
+const IMPORT_CHANGES: &str = "a change of the configuration is being applied to the BGP-LS routes";
 
-pub(super) async fn run(log: Log<'_>, (roots, budget_bytes): (Roots, usize)) {
-    if roots.is_empty() {
+/// A topology that costs were computed from.
+struct Basis {
+    topology: Topology,
+    producers: Vec<Producer>,
+    prefixes: usize,
+}
+
+struct Costs<'a> {
+    log: Log<'a>,
+    most_bytes: usize,
+    /// All that the next writer needs to go on from here (I16).
+    summary: CostSummary,
+    watch: Watch,
+    import: ImportWatch,
+    /// That of the costs in force, unless they are an earlier writer's.
+    basis: Option<Basis>,
+    /// The one before the present run of losses, and the time of the last of those.
+    before_losses: Option<(Basis, Instant)>,
+}
+
+pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize)) {
+    if !learns_igp {
         log.forget(rib::Facts::clear_costs).await;
         return;
     }
-    let mut summary = (log.writer().await.facts.cost_summary().cloned()).unwrap_or_default();
-    let (mut watch, mut doubted_since) = (Watch::new(Instant::now()), None);
+    let mut costs = Costs {
+        log,
+        most_bytes: budget_bytes / BUDGET_SHARE,
+        summary: (log.writer().await.facts.cost_summary().cloned()).unwrap_or_default(),
+        watch: Watch::new(Instant::now()),
+        import: ImportWatch::default(),
+        basis: None,
+        before_losses: None,
+    };
+    costs.import.is_uniform(&log.writer().await);
+    costs.watch.inherited = costs.summary.trusted.clone();
     let (mut pause, mut published) = (FIRST_PAUSE, Instant::now());
     loop {
         sleep(POLL).await;
-        let Writer {
-            link_state_changes,
-            producers,
-            ..
-        } = log.writer().await;
-        let is_doubt_over = doubted_since.is_some_and(|at: Instant| at.elapsed() >= DOUBT_TIME);
-        if !watch.is_due(link_state_changes, &producers, Instant::now()) && !is_doubt_over {
+        let writer = log.writer().await;
+        let is_uniform = costs.import.is_uniform(&writer);
+        let roots = wanted_roots(&writer, &costs.summary.wanted);
+        let has_new_roots = roots != costs.summary.wanted;
+        if published.elapsed() < pause && !has_new_roots {
             continue;
         }
-        let found = compute(log, &roots, &watch.trusted, budget_bytes / BUDGET_SHARE).await;
-        let doubt = doubted_since.take();
-        let found =
-            found.and_then(
-                |(table, new)| match summary.routers.saturating_sub(new.routers) {
-                    lost if lost > (summary.routers / 3).max(2) && !is_doubt_over => {
-                        doubted_since = doubt.or(Some(Instant::now()));
-                        Err(format!(
-                            "over a third of the {} routers have vanished at once",
-                            summary.routers
-                        ))
-                    }
-                    _ => Ok((table, new)),
-                },
-            );
-        let table = note(&mut summary, found);
-        let before = log.writer().await.facts.version();
+        let is_due =
+            (costs.watch).is_due(writer.link_state_changes, &writer.producers, Instant::now());
+        if !(is_due || has_new_roots || costs.end_doubt()) {
+            continue;
+        }
+        costs.summary.wanted = roots;
+        let table = costs.step(is_uniform, has_new_roots).await;
         let edit = |facts: &mut rib::Facts| {
-            facts.set_cost_summary(summary.clone());
+            facts.set_cost_summary(costs.summary.clone());
             table.iter().for_each(|it| facts.set_costs(it.clone()));
         };
-        if log.commit(edit).await.version() != before && table.is_some() {
+        if log.commit(edit).await.may_differ_in_costs(&writer.facts) {
             pause = match published.elapsed() < 2 * pause + LONGEST_DELAY {
                 true => LONGEST_PAUSE.min(2 * pause),
                 false => FIRST_PAUSE,
             };
             published = Instant::now();
-            sleep(pause).await;
         }
     }
 }
 
-/// Returns the new costs, if there are any.
-fn note(
-    summary: &mut CostSummary,
-    found: Result<(CostTable, CostSummary), String>,
-) -> Option<CostTable> {
-    match found {
-        Ok((table, new)) => {
-            if summary.frozen.is_some() || summary.routers == 0 {
-                info!("IGP costs follow BGP-LS, which has {} routers", new.routers);
-            }
-            *summary = new;
-            Some(table)
-        }
-        Err(reason) => {
-            if summary.frozen.as_ref() != Some(&reason) {
-                warn!("IGP costs stay as they are, as {reason}");
-            }
-            summary.frozen = Some(reason);
-            None
-        }
+/// A location that a change removes keeps its costs until no shard decides for it.
+fn wanted_roots(writer: &Writer, before: &Roots) -> Roots {
+    let mut roots = roots_of(&writer.config);
+    if !writer.has_reached_config {
+        let present = BTreeSet::from_iter(roots.iter().map(|it| it.0));
+        roots.extend(before.iter().filter(|it| !present.contains(&it.0)).cloned());
     }
+    roots
 }
 
-async fn compute(
-    log: Log<'_>,
-    roots: &Roots,
-    trusted: &BTreeSet<Producer>,
-    most_bytes: usize,
-) -> Result<(CostTable, CostSummary), String> {
-    let (mut topology, mut sources, mut bytes) =
-        (Topology::default(), BTreeSet::<IpAddr>::new(), 0);
-    let caused = |bug| format!("the BGP-LS routes have caused {bug}");
-    for shards in Vec::from_iter(ShardId::all()).chunks(16) {
-        let each = shards
-            .iter()
-            .map(|&shard| log.ask(move |it| it.link_state(shard)));
-        for route in futures_util::future::join_all(each).await.iter().flatten() {
-            if let (Key::Opaque(key), Some(path)) = (&route.key, route.decision().best()) {
-                sources.insert(path.source);
-                bytes += key.bytes().len();
-                guard::run(|| topology.add(key.bytes(), path.attrs)).map_err(caused)?;
-            }
-        }
-        if bytes > most_bytes {
-            return Err(TOO_LARGE.to_owned());
-        }
-    }
-    let check = |worker: &mut node::Worker| {
-        worker.check_sessions();
-        Some(())
-    };
-    log.ask(check).await;
-    let left = log
-        .writer_once(|it| it.has_checked_sessions)
-        .await
-        .producers;
-    if left.is_empty() {
-        return Err("no peer sends BGP-LS routes".to_owned());
-    } else if sources.is_empty() {
-        return Err("no BGP-LS route has passed import".to_owned());
-    }
-    for source in sources {
-        match left.iter().find(|it| it.address == source) {
-            Some(producer) if trusted.contains(producer) => {}
-            Some(_) => return Err(format!("{source} is still sending its BGP-LS routes")),
-            None => return Err(format!("the BGP-LS session with {source} has ended")),
-        }
-    }
-    guard::run(|| topology.costs(roots, most_bytes)).map_err(caused)?
-}
-
-/// Says when the costs must be computed again.
-struct Watch {
-    changes: Option<usize>,
-    changed_at: Instant,
-    /// Since when there has been something new.
-    due_since: Option<Instant>,
-    /// When each was first seen as it is now.
-    seen: BTreeMap<Producer, Instant>,
-    /// Those whose whole tables are in the Loc-RIB.
-    trusted: BTreeSet<Producer>,
-}
-
-impl Watch {
-    fn new(now: Instant) -> Watch {
-        Watch {
-            changes: None,
-            changed_at: now,
-            due_since: None,
-            seen: BTreeMap::new(),
-            trusted: BTreeSet::new(),
-        }
+impl Costs<'_> {
+    /// Returns true once, when the time of doubt is over.
+    fn end_doubt(&mut self) -> bool {
+        let is_over = |until: &&mut u64| (1..=unix_time().as_secs()).contains(*until);
+        let until = self.summary.doubted_until.as_mut().filter(is_over);
+        until.map(std::mem::take).is_some()
     }
 
-    fn is_due(&mut self, changes: usize, producers: &[Producer], now: Instant) -> bool {
-        if self.changes.replace(changes) != Some(changes) {
-            self.changed_at = now;
-        }
-        let first_seen = |it: &Producer| (*it, *self.seen.get(it).unwrap_or(&now));
-        self.seen = producers.iter().map(first_seen).collect();
-        let is_trusted = |(producer, since): &(&Producer, &Instant)| {
-            let quiet = now - self.changed_at.max(**since);
-            self.trusted.contains(producer)
-                || quiet >= QUIET_WITHOUT_END
-                || producer.is_whole
-                    && (quiet >= QUIET_AFTER_END || now - **since >= QUIET_WITHOUT_END)
+    /// Brings the summary up to date, and returns the new costs if there are any.
+    async fn step(&mut self, is_uniform: bool, has_new_roots: bool) -> Option<CostTable> {
+        let found = match is_uniform {
+            true => self.compute(!has_new_roots).await,
+            false => Err(Unread::Later(IMPORT_CHANGES.to_owned())),
         };
-        let trusted = BTreeSet::from_iter(self.seen.iter().filter(is_trusted).map(|it| *it.0));
-        if std::mem::replace(&mut self.trusted, trusted) != self.trusted || self.changed_at == now {
-            self.due_since.get_or_insert(now);
-        }
-        let is_ripe = |since: &mut Instant| self.changed_at < now || now - *since >= LONGEST_DELAY;
-        self.due_since.take_if(is_ripe).is_some()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// After how many looks a producer is trusted, if its routes change during so many.
-    fn trusted_after(is_whole: bool, changing: u32) -> u32 {
-        let (address, session, start) = ([10, 0, 0, 1].into(), rib::SessionId(1), Instant::now());
-        let (mut watch, producers) = (
-            Watch::new(start),
-            [Producer {
-                address,
-                session,
-                is_whole,
-            }],
-        );
-        let is_used = |&look: &u32| {
-            watch.is_due(look.min(changing) as usize, &producers, start + POLL * look)
-                && !watch.trusted.is_empty()
+        let (reason, is_settled) = match found {
+            Ok(None) => return None,
+            Ok(Some(table)) => {
+                self.summary.trusted = &self.watch.trusted | &self.watch.inherited;
+                return Some(table);
+            }
+            Err(Unread::Refused(reason)) => (reason, true),
+            Err(Unread::Later(reason)) => (reason, false),
         };
-        (0..).find(is_used).unwrap()
+        match is_settled {
+            true => self.summary.trusted = &self.watch.trusted | &self.watch.inherited,
+            false => _ = self.watch.put_off(Instant::now()),
+        }
+        if self.summary.frozen.as_ref() != Some(&reason) {
+            warn!("IGP costs stay as they are, as {reason}");
+        }
+        self.summary.frozen = Some(reason);
+        (self.undo_losses().await || has_new_roots).then_some(())?;
+        let (table, found) = self.costs_in(&self.basis.as_ref()?.topology).ok()?;
+        (self.summary.routers, self.summary.roots) = (found.routers, found.roots);
+        Some(table)
     }
 
-    #[test]
-    fn a_table_counts_once_it_is_whole_and_flapping_cannot_put_that_off_for_ever() {
-        assert_eq!(trusted_after(true, 100), 150);
-        assert_eq!(trusted_after(false, 1000), 1500);
-        assert!(trusted_after(true, 100_000) <= 550);
+    fn costs_in(&self, topology: &Topology) -> Result<(CostTable, CostSummary), String> {
+        guarded(|| topology.costs(&self.summary.wanted, self.most_bytes))?
+    }
+
+    /// None if it `may_wait` for routes that are being withdrawn.
+    async fn compute(&mut self, may_wait: bool) -> Result<Option<CostTable>, Unread> {
+        let snapshot = snapshot::read(self.log, self.most_bytes).await;
+        let writer = self.log.writer().await;
+        if !self.import.is_uniform(&writer) {
+            return Err(Unread::Later(IMPORT_CHANGES.to_owned()));
+        }
+        let is_changing = snapshot.as_ref().is_ok_and(|it| it.is_changing);
+        if is_changing && !self.watch.put_off(Instant::now()) && may_wait {
+            return Ok(None);
+        }
+        let sources = snapshot.as_ref().map(|it| it.sources()).unwrap_or_default();
+        let mut producers = writer.producers.clone();
+        producers.retain(|it| sources.contains(&it.address));
+        if let Some(it) = producers.iter().find(|it| !self.watch.trusted.contains(it)) {
+            let reason = format!("{} is still sending its BGP-LS routes", it.address);
+            return Err(Unread::Refused(reason));
+        }
+        if !matches!(snapshot, Err(Unread::Later(_))) {
+            self.summary.weighed = self.watch.trusted.iter().map(|it| it.session).collect();
+        }
+        let snapshot = snapshot?;
+        let ended = (sources.iter()).find(|&&it| producers.iter().all(|one| one.address != it));
+        let topology = match ended {
+            _ if writer.producers.is_empty() => Err("no peer sends BGP-LS routes".to_owned()),
+            _ if sources.is_empty() => Err("no BGP-LS route has passed import".to_owned()),
+            Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
+            None => guarded(|| snapshot.topology()).flatten(),
+        };
+        let table = topology.and_then(|it| self.adopt(it, producers));
+        table.map(Some).map_err(Unread::Refused)
+    }
+
+    fn adopt(&mut self, topology: Topology, producers: Vec<Producer>) -> Result<CostTable, String> {
+        let (table, found) = self.costs_in(&topology)?;
+        let (summary, now) = (&mut self.summary, unix_time());
+        if summary.routers.saturating_sub(found.routers) > (summary.routers / 3).max(2)
+            && now.as_secs() < *(summary.doubted_until).get_or_insert((now + DOUBT_TIME).as_secs())
+        {
+            let count = summary.routers;
+            return Err(format!(
+                "over a third of the {count} routers have vanished at once"
+            ));
+        }
+        if summary.frozen.take().is_some() || summary.routers == 0 {
+            info!(
+                "IGP costs follow BGP-LS, which has {} routers",
+                found.routers
+            );
+        }
+        (summary.routers, summary.roots) = (found.routers, found.roots);
+        summary.doubted_until = None;
+        let prefixes = table.rows.len();
+        let last = self.basis.replace(Basis {
+            topology,
+            producers,
+            prefixes,
+        });
+        if let Some(last) = last.filter(|it| it.prefixes > prefixes) {
+            let run = self
+                .before_losses
+                .take()
+                .filter(|it| it.1.elapsed() < LOSS_GAP);
+            self.before_losses = Some((run.map_or(last, |it| it.0), Instant::now()));
+        }
+        Ok(table)
+    }
+
+    /// A reflector whose own producer fails withdraws the table on a session that stays up. The first
+    /// withdrawals look like failures in the IGP, and only the last shows that they were none.
+    async fn undo_losses(&mut self) -> bool {
+        self.before_losses.take_if(|it| it.1.elapsed() >= LOSS_GAP);
+        let Some((before, _)) = &self.before_losses else {
+            return false;
+        };
+        let producers = before.producers.clone();
+        let has_left = (self.log).ask(move |it| Some(it.has_withdrawn_link_state(&producers)));
+        let has_left = has_left.await;
+        if has_left {
+            self.basis = self.before_losses.take().map(|it| it.0);
+        }
+        has_left
     }
 }

@@ -1,17 +1,20 @@
 //! The thread that fetches [facts from outside](rib::facts), on the one node that writes them.
 //!
 //! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
-//! watches the BGP-LS routes, from which `topology` finds shortest paths.
+//! has a `watch` on the BGP-LS routes, and takes a `snapshot` of them, in which `topology` finds shortest paths.
 //! Both say what the facts should be, and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
+mod link_state;
 mod notify;
 mod questions;
 mod relay;
 mod roas;
 mod rtr;
+mod snapshot;
 mod topology;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,10 +35,11 @@ const ROLE_POLL: Duration = Duration::from_millis(50);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 
 /// Answers the writer.
-pub(crate) async fn answer(relay: &Relay, ask: Ask) -> Bytes {
+pub(crate) async fn answer(handle: &Handle, relay: &Relay, ask: Ask) -> Bytes {
     let answer = match ask {
         Ask::Connect(cache) => postcard::to_stdvec(&relay.connect(&cache).await),
         Ask::Exchange(number, bytes) => postcard::to_stdvec(&relay.exchange(number, bytes).await),
+        Ask::Flush => postcard::to_stdvec(&snapshot::flush(handle).await),
     };
     answer.expect("plain values serialise").into()
 }
@@ -43,6 +47,7 @@ pub(crate) async fn answer(relay: &Relay, ask: Ask) -> Bytes {
 /// `encode` makes a question that another node's API passes to [`answer`].
 pub(crate) fn start(handle: Handle, encode: fn(Ask) -> Bytes) -> std::io::Result<()> {
     crate::spawn("outside", move || {
+        guard::watchdog::watch_this_thread("outside", crate::runtime::WATCHDOG_INTERVAL)?;
         let turn = Mutex::new(());
         let nodes = Nodes {
             handle: handle.clone(),
@@ -54,7 +59,7 @@ pub(crate) fn start(handle: Handle, encode: fn(Ask) -> Bytes) -> std::io::Result
             turn: &turn,
         };
         let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
-        let of_costs = |it: &Writer| (topology::roots(&it.config), it.budget_bytes);
+        let of_costs = |it: &Writer| (it.config.learns_igp(), it.budget_bytes);
         crate::runtime::runtime()?.block_on(async {
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(
@@ -135,7 +140,7 @@ impl Log<'_> {
         }
     }
 
-    async fn writer_once(self, holds: fn(&Writer) -> bool) -> Writer {
+    async fn writer_once(self, holds: impl Fn(&Writer) -> bool + Clone + Send + 'static) -> Writer {
         let term = self.term;
         (self.ask(move |it| it.writer().filter(|it| it.term == term && holds(it)))).await
     }

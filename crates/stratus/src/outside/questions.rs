@@ -1,9 +1,10 @@
 //! What the writer asks of other nodes. The API's links carry it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::NodeId;
+use cluster::{Map, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::handle::{ANSWER_TIMEOUT, Handle};
@@ -14,6 +15,8 @@ pub(crate) enum Ask {
     Connect(String),
     /// Sends bytes on that connection. Answered with those that have come, unless it has ended.
     Exchange(u64, Bytes),
+    /// Answered once the log has the BGP-LS announcements for the node's shards that were acknowledged before.
+    Flush,
 }
 
 pub(super) const CONNECT_TIME: Duration = Duration::from_secs(5);
@@ -27,9 +30,13 @@ pub(super) struct Nodes {
 }
 
 impl Nodes {
+    pub(super) async fn map(&self) -> Option<Arc<Map>> {
+        self.handle.status().await.ok()?.map
+    }
+
     /// The names of the others that are in service.
     pub(super) async fn others(&self) -> Vec<String> {
-        let map = self.handle.status().await.ok().and_then(|it| it.map);
+        let map = self.map().await;
         let names = (map.iter()).flat_map(|map| map.in_service().map(|it| &map.nodes[&it].name));
         Vec::from_iter(names.filter(|it| ***it != *self.handle.name).cloned())
     }

@@ -72,13 +72,3 @@ impl FactProposals {
         self.awaited = self.awaited.saturating_sub(proposals);
     }
 }
-
-/// A withdraw barrier that the writer has asked for. It brings the end of every session whose routes
-/// had begun to leave the Loc-RIB.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum SessionCheck {
-    #[default]
-    Done,
-    Wanted,
-    Running,
-}

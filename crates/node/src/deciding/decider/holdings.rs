@@ -329,6 +329,8 @@ impl Holdings {
             && let Some(shard) = shards.most_outdated().or(self.incomplete.first().copied())
             // What changes during a read waits for the shard's review, so reviews must not pile up.
             && (!shards.has_unreviewed() || !shards.is_deciding(shard))
+            // Until then it decides as before, unless it has halted.
+            && (!shards.awaits_costs() || shards.has_halted(shard))
         {
             self.next_renewal = Some(now + LONGEST_RENEWAL_WAIT);
             (self.read(shard, view::all_slots(), shards, view, mesh)).proposals = in_flight;

@@ -239,7 +239,9 @@ impl Deferral {
         let is_overdue = waited >= longest && !decider.shards.awaits_roas();
         self.warn_of_awaited(view, is_overdue);
         let awaits_peers = waited < limit && self.short_of(needed, view).next().is_some();
-        let awaits_costs = decider.shards.lacks_costs() && self.producers().next().is_some();
+        let awaits_costs = self
+            .producers()
+            .any(|it| decider.shards.lacks_costs_of(it.session));
         let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,

@@ -79,7 +79,7 @@ pub(crate) struct Igp {
     pub(crate) reason: Option<String>,
     /// The node that finds the shortest paths.
     pub(crate) computed_by: String,
-    /// How many routers and pseudonodes are reached.
+    /// How many routers are reached.
     pub(crate) routers: u32,
     pub(crate) prefixes: usize,
     /// The reflector's own has an empty name.

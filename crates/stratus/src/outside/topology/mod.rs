@@ -1,0 +1,136 @@
+//! The IGP as BGP-LS describes it, and the shortest paths through it.
+//!
+//! All areas and levels of an instance are one graph. A link counts only if both ends report it, as the
+//! link-state record of a router that has died stays for long.
+
+mod root;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use bgp::Prefix;
+use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
+use petgraph::visit::{EdgeFiltered, EdgeRef};
+use rib::facts::{CostSummary, CostTable, Roots};
+
+use super::link_state::{Link, Node, Origin, Record, Statement};
+
+pub(super) const TOO_LARGE: &str = "the IGP is too large for `memory.budget_mib`";
+
+#[derive(Default)]
+pub(super) struct Topology {
+    nodes: Vec<Node>,
+    indexes: BTreeMap<Node, NodeIndex>,
+    /// By the node that reports it, and its other end.
+    links: BTreeMap<(NodeIndex, NodeIndex), Link>,
+    overloaded: BTreeSet<NodeIndex>,
+    router_ids: BTreeSet<(NodeIndex, IpAddr)>,
+    prefixes: BTreeMap<Prefix, Vec<Advertiser>>,
+}
+
+struct Advertiser {
+    router: NodeIndex,
+    origin: Origin,
+    metric: u32,
+}
+
+impl Topology {
+    fn index(&mut self, node: &Node) -> NodeIndex {
+        *self.indexes.entry(node.clone()).or_insert_with(|| {
+            self.nodes.push(node.clone());
+            NodeIndex::new(self.nodes.len() - 1)
+        })
+    }
+
+    pub(super) fn add(&mut self, record: &Record) {
+        let router = self.index(&record.node);
+        match &record.says {
+            Statement::Node {
+                is_overloaded,
+                router_ids,
+            } => {
+                self.overloaded.extend(is_overloaded.then_some(router));
+                (self.router_ids).extend(router_ids.iter().map(|&it| (router, it)));
+            }
+            Statement::Link(remote, link) => {
+                let ends = (router, self.index(remote));
+                let known = self.links.entry(ends).or_insert(*link);
+                *known = Link::min(*known, *link);
+            }
+            &Statement::Prefix(prefix, origin, metric) => {
+                let advertiser = Advertiser {
+                    router,
+                    origin,
+                    metric,
+                };
+                self.prefixes.entry(prefix).or_default().push(advertiser);
+            }
+        }
+    }
+
+    /// An error says why the last costs must stay.
+    pub(super) fn costs(
+        &self,
+        roots: &Roots,
+        most_bytes: usize,
+    ) -> Result<(CostTable, CostSummary), String> {
+        if self.prefixes.len() * (64 + 4 * roots.len()) > most_bytes {
+            return Err(TOO_LARGE.to_owned());
+        }
+        let graph = self.graph();
+        let own = (self.own_root(&graph, &roots[0].1))
+            .ok_or("none of `igp.routers` is in the IGP with a working link")?;
+        let from_own = self.distances(&graph, own.1);
+        let is_reached = |node: NodeIndex| from_own[node.index()].is_some();
+        let (mut table, mut summary) = (CostTable::default(), CostSummary::default());
+        let mut rows = vec![Vec::new(); self.prefixes.len()];
+        for (number, (location, routers)) in roots.iter().enumerate() {
+            let root = self.first_root(routers, is_reached).filter(|_| number > 0);
+            let (address, root) = root.unwrap_or(own);
+            let distances = self.distances(&graph, root);
+            for (row, advertisers) in rows.iter_mut().zip(self.prefixes.values()) {
+                guard::progress();
+                let by =
+                    |it: &Advertiser| Some(distances[it.router.index()]? + u64::from(it.metric));
+                let cost = advertisers.iter().filter_map(by).min();
+                row.reserve_exact(roots.len() - number);
+                row.push(cost.map_or(u32::MAX, |it| it.min((u32::MAX - 1).into()) as u32));
+            }
+            table.locations.push(*location);
+            summary.roots.push((*location, address));
+        }
+        let all = self.prefixes.keys().copied().zip(rows);
+        (table.rows).extend(
+            all.inspect(|_| guard::progress())
+                .filter(|it| it.1[0] < u32::MAX),
+        );
+        let reached = graph.node_indices().filter(|&it| is_reached(it));
+        summary.routers = reached
+            .filter(|it| self.nodes[it.index()].is_router())
+            .count() as u32;
+        Ok((table, summary))
+    }
+
+    fn graph(&self) -> DiGraph<(), u32> {
+        let mut graph = DiGraph::new();
+        self.nodes.iter().for_each(|_| _ = graph.add_node(()));
+        graph.extend_with_edges(self.links.iter().filter_map(|(&(from, to), link)| {
+            guard::progress();
+            self.links.get(&(to, from))?.metric()?;
+            Some((from, to, link.metric()?))
+        }));
+        graph
+    }
+
+    fn distances(&self, graph: &DiGraph<(), u32>, root: NodeIndex) -> Vec<Option<u64>> {
+        let carries = |link: EdgeReference<'_, u32>| {
+            guard::progress();
+            link.source() == root || !self.overloaded.contains(&link.source())
+        };
+        let usable = EdgeFiltered::from_fn(graph, carries);
+        let found = petgraph::algo::dijkstra(&usable, root, None, |it| u64::from(*it.weight()));
+        Vec::from_iter(graph.node_indices().map(|it| found.get(&it).copied()))
+    }
+}

@@ -1,0 +1,11 @@
+# Bug 965: the five minutes of doubt began again at a failover
+
+**Seen.** A tester of the connectors found it. A client kept a dead next hop 332 s after six of twelve routers had died.
+
+**Cause.** The timer's start was in the writer's memory (I16), and any other reason to keep the costs cleared it.
+
+**Fix.** Its end is in the log, by the wall clock, until costs are next accepted.
+
+**Test.** `failover_restarts_the_igp_doubt.py`, which takes six minutes.
+
+**Cost.** After a failover, the time is off by the difference of the two nodes' clocks.
