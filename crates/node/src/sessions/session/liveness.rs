@@ -308,12 +308,10 @@ impl Session {
         };
         self.timers.wake();
         let cease = Notification::cease(Cease::BfdDown);
-        if self.fsm.graceful_restart().is_none() {
+        if self.fsm.graceful_restart().is_none() || is_independent || !settings.graceful {
             self.fsm.part(Parting::Hurried);
-            self.fsm.notify_gracefully(&cease);
-        } else if is_independent || !settings.graceful {
-            self.fsm.part(Parting::Hurried);
-            self.fsm.notify(&cease, None);
+            // It may be we that were away.
+            self.fsm.notify_without_hard_reset(&cease);
         } else if self.fsm.outlasts_notifications() && !self.fsm.is_restarting() {
             self.fsm.notify_gracefully(&cease);
         } else {

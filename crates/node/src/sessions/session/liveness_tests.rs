@@ -237,3 +237,17 @@ fn a_router_with_the_c_bit_is_found_dead_although_it_has_just_reconnected() {
     ends.listen_for(SECOND);
     assert!(ends.owner.fsm.has_ended());
 }
+
+#[test]
+fn a_failure_is_no_hard_reset_even_with_the_c_bit() {
+    let mut ends = Ends::up("bfd.enabled = true", true, true).moved(|it| {
+        if let Phase::Established(agreed) = &mut it.phase {
+            agreed.graceful_restart.as_mut().unwrap().notification = true;
+        }
+    });
+    ends.is_heard = false;
+    ends.listen_for(SECOND);
+    ends.run(TICK);
+    let last = ends.owner.replica.unacked().last().unwrap().bytes();
+    assert_eq!(last, Notification::cease(bgp::Cease::BfdDown).encode());
+}
