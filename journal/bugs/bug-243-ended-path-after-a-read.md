@@ -17,3 +17,16 @@ while new shards are being read. Routes of that session which are still on their
 **What is left.** A switch to a backup waits for nothing (P2), so a shard can still choose a path whose end or withdrawal is on its way. That takes as long as any change does: a withdrawal, unlike an end, still waits behind a read.
 
 **Wrong guesses.** That switches could wait for a barrier while shards are read. It would delay every switch in every failover, and keep the withdrawn route for just as long.
+
+## Its return
+
+A run of all cases on a busy machine failed this one in three runs of seven, during drains.
+
+**The cause.** Shards had since been given standbys, and a joiner reads its shard in the background before it owns it. An early end still counted only while an *owner* read.
+A trace showed it arrive after 4 ms and be ignored, while the channel held up to 250 KB of such reads and brought the end 30 ms later. Starved nodes take longer than the case allows.
+
+**The fix.** An early end counts during any read. Reads can now last long, so the routes that it overtakes no longer void the barrier. They count as cut off, which leads to an ACK pause if peers keep it up.
+
+**The test.** `bug_243_an_end_that_overtakes_a_background_read_counts_too`.
+
+**Wrong guesses.** That the session's slot moved between its end and the news of it.

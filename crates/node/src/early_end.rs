@@ -1,6 +1,6 @@
 //! News of a session's end that overtakes the feed.
 //!
-//! A shard's new owner is sent whole tables, and each channel to it can be some tenths of a second
+//! A node that reads shards is sent whole tables, and each channel to it can be some tenths of a second
 //! behind by itself. It must not fall back on the paths of a session that ended that long ago. So an
 //! end also goes beside the channel, if that has a backlog. It may be lost, as the channel brings it too.
 

@@ -274,11 +274,6 @@ impl Holdings {
         }
     }
 
-    /// Whether a shard that it has been given waits for its first read.
-    pub(super) fn is_taking_over(&self) -> bool {
-        (self.given.iter()).any(|&it| self.reading.contains_key(&it) && self.epoch(it).is_some())
-    }
-
     /// Whether some new shard has been read from the slots since the last call, however briefly. One that
     /// is read again does not count, as it grows only by what peers send and import lets in.
     pub(crate) fn take_has_read(&mut self) -> bool {

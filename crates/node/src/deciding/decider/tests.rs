@@ -467,6 +467,31 @@ fn an_end_that_overtakes_a_read_counts_at_once_and_for_good() {
 }
 
 #[test]
+fn bug_243_an_end_that_overtakes_a_background_read_counts_too() {
+    let mut lone = Lone::new();
+    let me = lone.view.me;
+    let shard = &mut Arc::make_mut(&mut lone.view.map).shards[0];
+    let mut joiner = shard.holder(me).unwrap();
+    joiner.since.0 += 1;
+    (shard.owner, shard.joiner) = (NodeId::of("other"), Some(joiner));
+    lone.decider.follow(&lone.view, &[], &mut lone.mesh);
+    let Decider {
+        holdings, shards, ..
+    } = &mut lone.decider;
+    holdings.read(
+        ShardId(0),
+        view::all_slots(),
+        shards,
+        &lone.view,
+        &mut lone.mesh,
+    );
+    assert!(lone.decider.shards.path_count() > 0);
+    let (slot, session) = (SlotId(0), SessionId(1));
+    lone.decider.handle_early_end(EarlyEnd { slot, session });
+    assert_eq!(lone.decider.shards.path_count(), 0);
+}
+
+#[test]
 fn no_barrier_counts_that_has_lost_routes_to_such_an_end() {
     let mut lone = Lone::new();
     let prefix = after_an_early_end(&mut lone);
