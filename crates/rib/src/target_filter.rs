@@ -78,10 +78,20 @@ impl TargetFilter {
 
     /// The targets that just one of the two has. Doing that again undoes it.
     pub(crate) fn toggled(&self, other: &TargetFilter) -> TargetFilter {
-        let mut edges = [&*self.0.edges, &*other.0.edges].concat();
-        edges.sort();
-        let single = edges.chunk_by(u64::eq).filter(|same| same.len() == 1);
-        Vec::from_iter(single.map(|it| it[0])).into()
+        if self.is_nothing() {
+            return other.clone();
+        } else if self == other {
+            return TargetFilter::nothing();
+        }
+        let (mut ours, mut theirs, mut edges) = (&*self.0.edges, &*other.0.edges, Vec::new());
+        while let (Some(&a), Some(&b)) = (ours.first(), theirs.first()) {
+            let common = ours.iter().zip(theirs).take_while(|(a, b)| a == b).count();
+            edges.extend((a != b).then_some(a.min(b)));
+            ours = &ours[common + usize::from(a < b)..];
+            theirs = &theirs[common + usize::from(b < a)..];
+        }
+        edges.extend(ours.iter().chain(theirs));
+        edges.into()
     }
 
     pub(crate) fn union(&self, other: &TargetFilter) -> TargetFilter {

@@ -6,7 +6,7 @@ use bgp::{Attributes, Dialect, Family, Membership, Opaque, Route};
 use config::Config;
 
 use super::tests::{CONFIG, taken_over_in};
-use super::{Session, memberships::Memberships};
+use super::{FilterTurns, Session, memberships::Memberships};
 use crate::sessions::journal::Record;
 use crate::sessions::proofs::Proofs;
 
@@ -60,7 +60,7 @@ fn bug_900_a_membership_and_the_end_of_memberships_each_need_a_proof_of_the_majo
     ] {
         now += Duration::from_secs(2);
         hear(&mut session, input, now);
-        session.follow_memberships(now);
+        session.follow_memberships(&mut FilterTurns::default(), now);
         assert!(session.awaits_proof(&mut proofs) && proofs.begin(now));
         proofs.handle_proved(now);
         assert!(!session.awaits_proof(&mut proofs));
@@ -74,7 +74,7 @@ fn changes_during_a_slow_proof_do_not_make_it_void() {
     for second in 0..5 {
         let now = asked + Duration::from_secs(second);
         hear(&mut session, joining([second]), now);
-        session.follow_memberships(now);
+        session.follow_memberships(&mut FilterTurns::default(), now);
         assert!(session.awaits_proof(&mut proofs));
         proofs.begin(now);
     }
@@ -91,6 +91,24 @@ fn bug_908_the_end_of_memberships_moves_with_the_session() {
     replica.apply(Record::Fed(replica.parsed));
     let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
     assert!(session.holds().awaits_memberships());
-    session.follow_memberships(now);
+    session.follow_memberships(&mut FilterTurns::default(), now);
     assert!(!session.holds().awaits_memberships());
+}
+
+#[test]
+fn bug_1069_large_filters_are_made_in_turns_which_a_small_one_does_not_wait_for() {
+    let (mut now, mut turns) = (Instant::now(), FilterTurns::default());
+    let mut sessions = Vec::from_iter([1900; 200].into_iter().chain([10]).map(|count| {
+        let mut session = begun(now);
+        hear(&mut session, joining(0..count), now);
+        session
+    }));
+    let has_filter = |it: &&Session| !it.holds().filter().unwrap().is_nothing();
+    for tick in 0..5 {
+        (sessions.iter_mut()).for_each(|it| it.follow_memberships(&mut turns, now));
+        assert!(sessions.iter().filter(has_filter).count() <= 2 + 60 * tick);
+        assert!(has_filter(&&sessions[200]));
+        now += Duration::from_millis(50);
+    }
+    assert_eq!(sessions.iter().filter(has_filter).count(), sessions.len());
 }

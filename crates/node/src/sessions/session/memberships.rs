@@ -16,8 +16,30 @@ const REST: Duration = Duration::from_micros(10);
 /// A new filter makes the want that is out void. The want after that has so long to be answered.
 const WANT_TIME: Duration = Duration::from_secs(1);
 
+/// A filter of no more memberships than this takes a tenth of a millisecond, and needs no turn.
+const FEW_MEMBERSHIPS: usize = 1000;
+/// The length of a turn for each membership: a few times what making, journalling and exporting a filter take.
+const TURN: Duration = Duration::from_nanos(500);
+
+/// The turns in which the sessions of one thread make large filters. However many change theirs at once, that
+/// takes a fraction of the thread's time, and only they wait (I10, I11).
+#[derive(Default)]
+pub(crate) struct FilterTurns {
+    free_from: Option<Instant>,
+}
+
+impl FilterTurns {
+    fn book(&mut self, memberships: usize, now: Instant) -> Instant {
+        let start = self.free_from.map_or(now, |it| it.max(now));
+        self.free_from = Some(start + TURN * memberships as u32);
+        start
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Memberships {
+    /// When its turn begins, and for how many memberships that was booked.
+    turn: Option<(Instant, usize)>,
     /// The epoch below which they were dead, and their number, when the filter was made. None if some have changed since.
     made_of: Option<(RefreshEpoch, usize)>,
     rests_until: Option<Instant>,
@@ -34,6 +56,16 @@ impl Memberships {
         {
             proposals.change_due(|holds| holds.await_memberships(families));
         }
+    }
+
+    /// Returns whether a filter of so many may be made now.
+    fn take_turn(&mut self, count: usize, turns: &mut FilterTurns, now: Instant) -> bool {
+        let booked = self.turn.take().filter(|&(_, booked)| count <= 2 * booked);
+        if count > FEW_MEMBERSHIPS {
+            let turn = booked.unwrap_or_else(|| (turns.book(count, now), count));
+            self.turn = Some(turn).filter(|&(start, _)| now < start);
+        }
+        self.turn.is_none()
     }
 
     #[inline]
@@ -64,7 +96,7 @@ impl Session {
     }
 
     /// Gives export the filter of the input so far. No replay may be under way.
-    pub(crate) fn follow_memberships(&mut self, now: Instant) {
+    pub(crate) fn follow_memberships(&mut self, turns: &mut FilterTurns, now: Instant) {
         let Some(peer) = self.peer.as_ref().filter(|_| is_agreed(&self.fsm)) else {
             return;
         };
@@ -85,7 +117,11 @@ impl Session {
             && (state.asked)
                 .is_none_or(|(want, at)| want < self.subscription.number || at + WANT_TIME <= now);
         let is_whole = replica.unparsed_bytes() == 0 && self.reader.stale.is_certain(replica);
-        if !((ends_wait || is_due) && is_whole && holds.has_room_for_filter()) {
+        if !((ends_wait || is_due)
+            && is_whole
+            && holds.has_room_for_filter()
+            && state.take_turn(count, turns, now))
+        {
             return;
         }
         let filter = replica.routes.target_filter(dead_below);
