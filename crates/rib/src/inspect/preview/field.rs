@@ -9,6 +9,7 @@ use super::Sender;
 use crate::{
     Path, Source,
     best::{self, Contender},
+    export::MembershipRules,
     inspect::{Accepted, Excerpt, Importer, Refusal, Row},
 };
 
@@ -98,9 +99,38 @@ impl<'a> Field<'a> {
         if let Some((_, known)) = self.rankings.known.iter().find(|it| it.0 == name) {
             return known.clone();
         }
+        let places = match MembershipRules::of(&self.importers[side].config, takes.0) {
+            Some(rules) => self.rank_memberships(side, &rules, takes.1),
+            None => self.rank(side, takes, |_| true),
+        };
+        self.rankings.known.push((name, places.clone()));
+        places
+    }
+
+    fn rank_memberships(
+        &mut self,
+        side: usize,
+        rules: &MembershipRules,
+        depth: usize,
+    ) -> Range<usize> {
+        let usual = self.ranking(side, (rules.location, depth));
+        let admitted = self.rank(side, (rules.location, 1), |path| rules.admit(path));
+        match admitted.is_empty() || self.pick(admitted.start) == self.pick(usual.start) {
+            true => usual,
+            false => admitted,
+        }
+    }
+
+    fn rank(
+        &mut self,
+        side: usize,
+        takes: (LocationId, usize),
+        admits: impl Fn(&Path<'_>) -> bool,
+    ) -> Range<usize> {
         let mut left = std::mem::take(&mut self.rankings.left);
         left.clear();
         left.extend(self.contenders(side, takes.0));
+        left.retain(|it| self.path(side, it.offset).is_ok_and(|it| admits(&it)));
         let mut shortlist = std::mem::take(&mut self.rankings.shortlist);
         shortlist.clear();
         while !left.is_empty() {
@@ -117,10 +147,9 @@ impl<'a> Field<'a> {
                 break;
             }
         }
-        let Rankings { known, picks, .. } = self.rankings;
+        let picks = &mut self.rankings.picks;
         let start = picks.len();
         picks.extend(shortlist.first(takes.1));
-        known.push((name, start..picks.len()));
         self.rankings.shortlist = shortlist;
         self.rankings.left = left;
         start..self.rankings.picks.len()
