@@ -133,6 +133,11 @@ impl Holds {
         self.filters().is_awaited
     }
 
+    /// Whether the peer has asked for a refresh in a family that its memberships apply to.
+    pub fn wants_vpn_refresh(&self) -> bool {
+        (self.tables.iter()).any(|it| it.wants_refresh && it.family.is_constrained())
+    }
+
     /// False while the peer holds ranges under too many filters. A further one must wait until it has read on.
     pub fn has_room_for_filter(&self) -> bool {
         self.free_filter().is_some()

@@ -84,6 +84,11 @@ impl Staleness {
         self.handled > self.base
     }
 
+    /// Whether routes of a family are kept from before the peer's restart.
+    pub(crate) fn awaits_end_of_rib(&self, family: Family) -> bool {
+        self.awaited[family] == Some(Marker::EndOfRib)
+    }
+
     pub(crate) fn is_waiting(&self) -> bool {
         self.lost || self.awaited != ByFamily::all(None)
     }

@@ -7,7 +7,7 @@ use config::Config;
 
 use super::tests::{CONFIG, taken_over_in};
 use super::{FilterTurns, Session, memberships::Memberships};
-use crate::sessions::journal::Record;
+use crate::sessions::journal::{Phase, Record};
 use crate::sessions::proofs::Proofs;
 
 fn dialect() -> Dialect {
@@ -111,4 +111,43 @@ fn bug_1069_large_filters_are_made_in_turns_which_a_small_one_does_not_wait_for(
         now += Duration::from_millis(50);
     }
     assert_eq!(sessions.iter().filter(has_filter).count(), sessions.len());
+}
+
+#[test]
+fn bug_921_a_vpn_refresh_ends_the_wait_for_memberships_without_graceful_restart() {
+    let now = Instant::now();
+    let mut session = begun(now);
+    for (family, waits) in [(Family::RtConstrain, true), (Family::Vpnv4, false)] {
+        hear(&mut session, bgp::RefreshKind::Request.encode(family), now);
+        session.follow_memberships(&mut FilterTurns::default(), now);
+        assert_eq!(session.holds().awaits_memberships(), waits);
+    }
+}
+
+#[test]
+fn bug_922_a_restarting_peers_stale_memberships_stand_in_for_its_new_ones() {
+    let (now, both) = (Instant::now(), dialect().families);
+    let only_vpn = bgp::Families::only(Family::Vpnv4);
+    for (restarting, kept, waits) in [
+        (true, both, false),
+        (false, both, true),
+        (true, only_vpn, true),
+    ] {
+        let offer = bgp::GracefulRestart {
+            restarting,
+            restart_time: 120,
+            families: both,
+            ..Default::default()
+        };
+        let mut replica = begun(now).replica;
+        replica.phase = Phase::Established(bgp::Agreement {
+            graceful_restart: Some(offer),
+            ..replica.phase.agreement().unwrap().clone()
+        });
+        replica.staleness.lose(0, offer);
+        replica.staleness = replica.staleness.resumed(replica.id, kept);
+        let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
+        session.follow_memberships(&mut FilterTurns::default(), now);
+        assert_eq!(session.holds().awaits_memberships(), waits);
+    }
 }

@@ -95,11 +95,26 @@ impl Session {
                 && !self.holds().awaits_memberships()
     }
 
+    /// Whether our End-of-RIB has no further memberships to wait for.
+    fn has_first_memberships(&self) -> bool {
+        let staleness = self.reader.stale.get();
+        staleness.whole.contains(FAMILY)
+            || match self.fsm.established().and_then(|it| it.graceful_restart) {
+                // It may send nothing before our End-of-RIB (RFC 4724 section 4.1). Its stale memberships cover
+                // all that it still forwards.
+                Some(theirs) => theirs.restarting && staleness.awaits_end_of_rib(FAMILY),
+                // It owes no End-of-RIB and loses nothing by ours, which has to precede the refresh.
+                None => self.holds().wants_vpn_refresh(),
+            }
+    }
+
     /// Gives export the filter of the input so far. No replay may be under way.
     pub(crate) fn follow_memberships(&mut self, turns: &mut FilterTurns, now: Instant) {
         let Some(peer) = self.peer.as_ref().filter(|_| is_agreed(&self.fsm)) else {
             return;
         };
+        let is_complete =
+            self.has_first_memberships() || self.replica.clocks.age >= peer.group.rt_constrain.wait;
         let (state, replica) = (&mut self.reader.memberships, &self.replica);
         let (holds, dead_below) = (self.fsm.proposed().holds(), self.reader.stale.dead_below());
         let count = replica.routes.live_len_of(FAMILY);
@@ -109,8 +124,6 @@ impl Session {
         {
             *since = now;
         }
-        let is_complete = self.reader.stale.get().whole.contains(FAMILY)
-            || replica.clocks.age >= peer.group.rt_constrain.wait;
         let ends_wait = is_complete && holds.awaits_memberships();
         let is_due = state.made_of != Some((dead_below[FAMILY], count))
             && state.rests_until.is_none_or(|it| it <= now)
