@@ -37,6 +37,10 @@ pub struct Dialect {
     pub takes_stale: bool,
     /// The peer is in another AS.
     pub external: bool,
+    /// The connection is over IPv6.
+    pub is_over_ipv6: bool,
+    /// The peer's withdrawal of a VPLS label block is only of that block.
+    pub has_block_in_key: bool,
 }
 
 impl Dialect {
@@ -69,6 +73,8 @@ impl Dialect {
             add_path_out: self.add_path_out.intersection(only),
             extended_next_hop: self.extended_next_hop.intersection(only),
             most_labels: ByFamily::from_fn(|it| self.most_labels[it] * u8::from(it == family)),
+            is_over_ipv6: self.is_over_ipv6 && family == Family::RtConstrain,
+            has_block_in_key: false,
             ..*self
         }
     }
@@ -89,6 +95,8 @@ impl Default for Dialect {
             enhanced_refresh: false,
             takes_stale: false,
             external: false,
+            is_over_ipv6: false,
+            has_block_in_key: false,
         }
     }
 }

@@ -25,6 +25,8 @@ const DIALECT: Dialect = Dialect {
     most_labels: ByFamily::all(bgp::MOST_LABELS),
     enhanced_refresh: false,
     takes_stale: false,
+    is_over_ipv6: false,
+    has_block_in_key: false,
     external: false,
 };
 

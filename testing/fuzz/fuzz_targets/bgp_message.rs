@@ -76,6 +76,8 @@ fn dialect(choices: u8) -> Dialect {
         enhanced_refresh: chosen(4),
         takes_stale: false,
         external: chosen(5),
+        is_over_ipv6: false,
+        has_block_in_key: false,
     }
 }
 

@@ -26,6 +26,8 @@ pub(crate) struct Field<'a> {
     pub(crate) is_withdrawal: bool,
     /// Both sides have offered the Multiple Labels capability for the family.
     pub(crate) has_label_stacks: bool,
+    /// See [`Dialect::has_block_in_key`].
+    pub(crate) has_block_in_key: bool,
     /// Those of its UPDATE, as they came.
     attributes: &'a [u8],
 }
@@ -36,6 +38,7 @@ impl<'a> Field<'a> {
         Field {
             is_withdrawal: code == wire::code::MP_UNREACH,
             has_label_stacks: dialect.most_labels[family] > 1,
+            has_block_in_key: dialect.has_block_in_key,
             attributes,
         }
     }

@@ -58,7 +58,8 @@ impl Codec for Vpls {
         key.push(form);
         key.extend_from_slice(&body[8..12]);
         if field.is_withdrawal {
-            return Ok(OpaquePayload::default());
+            let names_block = field.has_block_in_key && !body[12..].starts_with(&NO_BLOCK);
+            return Ok(self.in_withdrawal(if names_block { &body[12..] } else { &[] }));
         }
         OpaquePayload::new(&body[12..]).ok_or(Flaw::BadPayload)
     }

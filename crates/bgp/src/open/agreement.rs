@@ -124,6 +124,9 @@ fn common_dialect(we: &Capabilities, they: &Capabilities, external: bool) -> Dia
         enhanced_refresh: we.enhanced_refresh && they.enhanced_refresh,
         takes_stale: (they.graceful_restart).is_some_and(|it| it.long_lived.is_some()),
         external,
+        // No OPEN says these.
+        is_over_ipv6: false,
+        has_block_in_key: false,
     }
 }
 

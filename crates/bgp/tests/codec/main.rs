@@ -25,6 +25,8 @@ const INTERNAL: Dialect = Dialect {
     most_labels: ByFamily::all(0),
     enhanced_refresh: false,
     takes_stale: false,
+    is_over_ipv6: false,
+    has_block_in_key: false,
     external: false,
 };
 const TWO_BYTE: Dialect = Dialect {

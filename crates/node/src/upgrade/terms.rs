@@ -59,6 +59,9 @@ pub(crate) fn write(agreement: &Agreement) -> handover::Agreement {
         enhanced_refresh,
         takes_stale,
         external,
+        is_over_ipv6,
+        // The configuration says it.
+        has_block_in_key: _,
     } = dialect;
     handover::Agreement {
         peer_asn,
@@ -77,6 +80,7 @@ pub(crate) fn write(agreement: &Agreement) -> handover::Agreement {
         enhanced_refresh,
         takes_stale,
         is_external: external,
+        is_over_ipv6,
         graceful_restart: graceful_restart.map(write_restart),
     }
 }
@@ -127,6 +131,8 @@ pub(crate) fn read(it: Option<&handover::Agreement>) -> Result<Agreement> {
         enhanced_refresh: it.enhanced_refresh,
         takes_stale: it.takes_stale,
         external: it.is_external,
+        is_over_ipv6: it.is_over_ipv6,
+        has_block_in_key: false,
     };
     Ok(Agreement {
         dialect,

@@ -161,3 +161,20 @@ fn bug_917_the_bits_after_a_prefix_are_no_part_of_its_key() {
         assert_eq!(session.withdraw(&nlri.replace('X', "0")), [""; 0]);
     }
 }
+
+#[test]
+fn bug_916_a_peer_with_the_block_in_its_key_withdraws_only_the_block_that_it_names() {
+    let block = |size_and_base| format!("0011 {RD} 0001 0001 {size_and_base}");
+    for (has_block_in_key, withdrawn, left) in [
+        (true, "0008 000641", 1),
+        (true, "0008 000c81", 0),
+        (true, "0000 000000", 0),
+        (false, "0008 000641", 0),
+    ] {
+        let mut session = Session::new(Family::Vpls, 0);
+        session.dialect.has_block_in_key = has_block_in_key;
+        session.announce(&block("0008 000641"));
+        assert_eq!(session.announce(&block("0008 000c81")).len(), 1);
+        assert_eq!(session.withdraw(&block(withdrawn)).len(), left);
+    }
+}

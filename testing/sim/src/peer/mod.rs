@@ -119,6 +119,8 @@ impl Peer {
             extended_next_hop: self.profile.extras.extended_next_hop(),
             enhanced_refresh: self.profile.extras.enhanced_refresh,
             takes_stale: false,
+            is_over_ipv6: false,
+            has_block_in_key: false,
             accepts_extended: false,
             max_message: match self.profile.extras.extended_messages {
                 true => bgp::MAX_EXTENDED_MESSAGE,

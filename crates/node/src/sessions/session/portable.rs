@@ -111,7 +111,12 @@ impl Replica {
             it.parsed,
             it.acked,
         );
-        let agreement = || terms::read(session.agreement.as_ref());
+        let peer = config.peer(replica.peer());
+        let agreement = || {
+            let mut agreed = terms::read(session.agreement.as_ref())?;
+            agreed.dialect.has_block_in_key = peer.is_some_and(|it| it.group.vpls_block_in_key);
+            Result::Ok(agreed)
+        };
         replica.phase = match session.state() {
             State::OpenSent => Phase::OpenSent,
             State::OpenConfirm => Phase::OpenConfirm(agreement()?),
