@@ -58,12 +58,12 @@ pub(crate) fn add_path(written: &file::AddPath, of_group: Families) -> Checked<A
             remedy,
         )?;
     }
+    let listed = written.families.as_deref().cloned().map(Families::from);
+    // FRR 8 offers to receive path ids in every family, and resets its session over one in flowspec.
+    let safe = Families::from_iter(of_group.iter().filter(|it| !it.is_flowspec()));
     Ok(AddPath {
-        families: written
-            .families
-            .as_deref()
-            .cloned()
-            .map_or(of_group, Families::from),
+        families: listed.unwrap_or(of_group),
+        sent_families: listed.unwrap_or(if safe.is_empty() { of_group } else { safe }),
         receive: written.receive,
         send: written.send.as_ref().map(count).transpose()?,
     })
@@ -172,4 +172,21 @@ fn igp(default_cost: Option<u32>, written: &BTreeMap<At<String>, u32>, age: Age)
         default_cost: default_cost.unwrap_or(unknown),
         costs,
     })
+}
+
+#[test]
+fn bug_1071_path_ids_are_sent_in_flowspec_only_if_that_is_plainly_meant() {
+    use bgp::Family::{Ipv4, Ipv4Flowspec};
+    let sends = |keys: &str, families: &[bgp::Family]| {
+        let of_group = families.iter().copied().collect();
+        let [_, sent] = add_path(&toml::from_str(keys).unwrap(), of_group)
+            .ok()
+            .unwrap()
+            .offered();
+        Vec::from_iter(sent.iter())
+    };
+    assert_eq!(sends("send = 2", &[Ipv4, Ipv4Flowspec]), [Ipv4]);
+    assert_eq!(sends("send = 2", &[Ipv4Flowspec]), [Ipv4Flowspec]);
+    let listed = "send = 2\nfamilies = ['ipv4-flowspec']";
+    assert_eq!(sends(listed, &[Ipv4, Ipv4Flowspec]), [Ipv4Flowspec]);
 }

@@ -255,4 +255,17 @@ pub struct AddPath {
     pub send: Option<u8>,
     /// The families in which it offers that.
     pub families: Families,
+    /// Those of them in which we offer to send.
+    pub sent_families: Families,
+}
+
+impl AddPath {
+    /// The families in which we offer to receive several paths, and to send them.
+    pub fn offered(self) -> [Families; 2] {
+        let both = [
+            (self.receive, self.families),
+            (self.send.is_some(), self.sent_families),
+        ];
+        both.map(|(is_on, families)| if is_on { families } else { Families::NONE })
+    }
 }

@@ -2,9 +2,7 @@
 
 use std::net::IpAddr;
 
-use bgp::{
-    Agreement, Capabilities, Dialect, ExpectedAs, Families, Message, Notification, Open, OpenError,
-};
+use bgp::{Agreement, Capabilities, Dialect, ExpectedAs, Message, Notification, Open, OpenError};
 use config::{Config, Group, Peer, Role};
 
 pub(super) fn our_open(config: &Config, group: &Group, restarting: bool) -> Open {
@@ -27,21 +25,15 @@ pub fn dialect_on_return(config: &Config, peer: IpAddr, open: &[u8]) -> Option<D
 }
 
 fn capabilities(group: &Group, restarting: bool) -> Capabilities {
-    let offered = |wanted| {
-        if wanted {
-            group.add_path.families
-        } else {
-            Families::NONE
-        }
-    };
+    let [add_path_receive, add_path_send] = group.add_path.offered();
     Capabilities {
         role: group.local_role,
         enhanced_refresh: true,
         extended_message: group.extended_messages,
         graceful_restart: (group.graceful_restart)
             .map(|it| bgp::GracefulRestart { restarting, ..it }),
-        add_path_receive: offered(group.add_path.receive),
-        add_path_send: offered(group.add_path.send.is_some()),
+        add_path_receive,
+        add_path_send,
         ..Capabilities::usual(group.families)
     }
 }
