@@ -19,33 +19,70 @@ const CHUNK_BYTES: usize = 256 << 10;
 impl Replica {
     /// The peer has `acked` so much of our stream at least.
     pub(crate) fn to_portable(&self, acked: u64) -> handover::Session {
-        let (state, close_reason) = match &self.phase {
+        let Replica {
+            ref origin,
+            ref phase,
+            life,
+            staleness,
+            ref overtaken,
+            reading,
+            parting,
+            ref bfd,
+            clocks,
+            // These go with the connection, the routes or the output, or mean nothing to another cluster.
+            id: _,
+            routes: _,
+            holds: _,
+            unpurged: _,
+            input: _,
+            parsed: _,
+            epoch_since: _,
+            in_hand: _,
+            is_unparsed: _,
+            inherited_bugs: _,
+            fed: _,
+            refreshed: _,
+            peer_fin: _,
+            peer_reset: _,
+            peer_notified: _,
+            path_mtu: _,
+            round_trip_ms: _,
+            ttl: _,
+            macs: _,
+            brought_about: _,
+            asleep_since: _,
+            unacked: _,
+            acked: _,
+            written: _,
+            place: _,
+            taken: _,
+        } = *self;
+        let (state, close_reason) = match phase {
             Phase::OpenSent => (State::OpenSent, ""),
             Phase::OpenConfirm(_) => (State::OpenConfirm, ""),
             Phase::Established(_) => (State::Established, ""),
             Phase::Restarting(_) => (State::Restarting, ""),
             Phase::Closing(reason) => (State::Closing, reason.as_str()),
         };
-        let families = self.phase.routing().map(|it| it.dialect.families);
+        let families = phase.routing().map(|it| it.dialect.families);
         handover::Session {
             requires: Vec::new(),
             state: state.into(),
             connection: Some(self.write_connection(acked)),
-            our_open: self.origin.open.encode().into(),
-            agreement: self.phase.agreement().map(terms::write),
-            timers: Some(write_timers(&self.clocks)),
-            stale: (self.staleness).write(&self.overtaken, families.unwrap_or(bgp::Families::NONE)),
-            received_end_of_rib: terms::numbers(self.staleness.whole),
+            our_open: origin.open.encode().into(),
+            agreement: phase.agreement().map(terms::write),
+            timers: Some(write_timers(&clocks)),
+            stale: staleness.write(overtaken, families.unwrap_or(bgp::Families::NONE)),
+            received_end_of_rib: terms::numbers(staleness.whole),
             owed_end_of_rib: Vec::new(),
             owed_refresh: Vec::new(),
             awaits_memberships: false,
-            bfd: self.bfd.as_deref().map(write_bfd),
+            bfd: bfd.as_deref().map(write_bfd),
             close_reason: close_reason.to_owned(),
-            is_patient: (self.parting != Parting::Ordinary)
-                .then_some(self.parting == Parting::Patient),
-            is_slow_reader: self.reading == Reading::Slow,
-            established_unix_s: self.life.since_s,
-            moves: self.life.moves,
+            is_patient: (parting != Parting::Ordinary).then_some(parting == Parting::Patient),
+            is_slow_reader: reading == Reading::Slow,
+            established_unix_s: life.since_s,
+            moves: life.moves,
         }
     }
 

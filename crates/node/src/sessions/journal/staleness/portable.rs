@@ -8,24 +8,42 @@ use crate::upgrade::terms;
 
 impl Staleness {
     pub(crate) fn write(&self, overtaken: &Overtaken, families: Families) -> Vec<StaleFamily> {
+        let Staleness {
+            awaited,
+            begun,
+            dead_below,
+            left_s,
+            beyond_s,
+            then_s,
+            long_lived_below,
+            counted_s,
+            // These go with the session's state, or are numbered afresh.
+            source: _,
+            base: _,
+            handled: _,
+            swept: _,
+            lost: _,
+            whole: _,
+            second: _,
+        } = *self;
         let deadline = |it: &Wait| Deadline {
             below: it.begun,
-            left_s: it.due_s - self.counted_s,
+            left_s: it.due_s - counted_s,
             then_s: it.then_s,
         };
         let one = |family: Family| StaleFamily {
             family: terms::number(family),
-            awaited: i32::from(match self.awaited[family] {
+            awaited: i32::from(match awaited[family] {
                 None => stale_family::Marker::None,
                 Some(Marker::EndOfRib) => stale_family::Marker::EndOfRib,
                 Some(Marker::EndOfRefresh) => stale_family::Marker::EndOfRefresh,
             }),
-            stale_below: self.begun[family],
-            long_lived_below: self.long_lived_below[family],
-            dead_below: self.dead_below[family],
-            left_s: self.left_s[family],
-            beyond_s: self.beyond_s[family],
-            then_s: self.then_s[family],
+            stale_below: begun[family],
+            long_lived_below: long_lived_below[family],
+            dead_below: dead_below[family],
+            left_s: left_s[family],
+            beyond_s: beyond_s[family],
+            then_s: then_s[family],
             overtaken: Vec::from_iter(
                 overtaken
                     .0
@@ -36,7 +54,7 @@ impl Staleness {
         };
         families
             .iter()
-            .filter(|&it| self.begun[it] > 0)
+            .filter(|&it| begun[it] > 0)
             .map(one)
             .collect()
     }
