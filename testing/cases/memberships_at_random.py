@@ -75,6 +75,7 @@ export = "out"
 [group.all]
 {group}
 add_path.send = "all"
+add_path.families = ["vpnv4", "evpn", "ipv4-mvpn", "vpls", "vpnv4-flowspec", "rt-constrain"]
 [[peer]]
 address = "198.19.0.0/24"
 group = "one"

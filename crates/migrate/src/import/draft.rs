@@ -126,7 +126,8 @@ impl Neighbor {
         let count = counts.values().next();
         self.settings
             .extend(count.map(|it| ("add_path.send", it.clone())));
-        if !offered.is_empty() && offered != families {
+        let is_default = offered == families && !offered.iter().any(|it| it.is_flowspec());
+        if !offered.is_empty() && !is_default {
             self.set(
                 "add_path.families",
                 Vec::from_iter(offered.iter().map(Family::to_string)),
