@@ -303,7 +303,7 @@ pub(crate) struct AddPath {
         {"type": "integer", "minimum": 1, "maximum": MOST_PATHS}, {"const": "all"}
     ]))]
     pub(crate) send: Option<At<toml::Value>>,
-    /// The families in which both are offered. Default: all of the group's.
+    /// The families in which both are offered. Default: all of the group's, but no path ids are sent in flowspec beside other families.
     #[schemars(with = "Option<Vec<String>>", extend("items" = {"enum": Family::ALL}))]
     pub(crate) families: Option<At<Vec<Family>>>,
 }
