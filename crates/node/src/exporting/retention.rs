@@ -16,6 +16,7 @@ use cluster::Node;
 use rib::{ExportRules, LocRib, LogIndex, Pin, Pins, PolicyVersion};
 
 use super::overflow::Overflow;
+use super::transfer::Transfer;
 use crate::bus::messages::Reading;
 use crate::bus::messages::{Holdings, Joining};
 use crate::view::View;
@@ -63,12 +64,11 @@ impl Retention {
         self.next_review.is_none_or(|next| next <= now)
     }
 
-    /// Tells the table and the rules what to keep, once all `groups` have reported. A transfer needs
-    /// every change after its `base`.
+    /// Tells the table and the rules what to keep, once all `groups` have reported.
     pub(super) fn review(
         &mut self,
         (table, rules): (&mut LocRib, &mut ExportRules),
-        (base, groups): (Option<LogIndex>, usize),
+        (transfer, groups): (&Transfer, usize),
         view: &View,
         now: Instant,
     ) {
@@ -81,7 +81,7 @@ impl Retention {
         if self.reports.len() < groups {
             return;
         }
-        let budget = &view.budget;
+        let (budget, base) = (&view.budget, transfer.base());
         let most_bytes = budget.old_values_bytes(self.routes_bytes);
         // Free memory is no reason to keep a table for each of a hundred stalled peers.
         let table_bytes = rib::HISTORY_BYTES + table.weight().bytes;
@@ -121,6 +121,9 @@ impl Retention {
                 pin.index,
                 reading > spared || pin.index <= self.overdue,
             );
+        }
+        for pin in transfer.pins() {
+            pins.add(pin.family, pin.span, pin.index, true);
         }
         table.keep(&pins);
         let rules_bytes = self.keep_rules(table.whole_from(), rules, stalled_bytes / 2);

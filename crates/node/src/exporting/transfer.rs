@@ -5,7 +5,8 @@
 //! own table is whole: every later view is then one that it knows, and the list of what it lacks is final.
 //!
 //! A round trip between busy nodes takes tens of milliseconds, and a lagging peer has hundreds of ranges. So a
-//! question names many ranges, and all owners are asked side by side.
+//! question names many ranges, of all copies from that owner, and all owners are asked side by side. It also names views
+//! that the joiner knows, and the answer has only the differences from those.
 //!
 //! What the owner cannot give is left out. Either the session has moved on, or the owner has forgotten
 //! it for want of memory, and could not serve that peer either.
@@ -20,6 +21,7 @@ use cluster::{Credit, NodeId, Sent};
 use config::Config;
 use rib::{ExportRules, LocRib, LogIndex, Merged, Pin, PolicyVersion, Span};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bus::messages::{Joining, NewCopy, ToDeciding, ToSessions};
 use crate::bus::{Bus, SharedLocRib};
@@ -29,7 +31,10 @@ use crate::view::View;
 /// Begins its messages, which share the feed's lane but not its channels.
 pub(crate) const PAST_TAG: u8 = FRAME_TAG + 3;
 const MOST_PIECE_BYTES: usize = 256 << 10;
-const MOST_PINS_IN_A_QUESTION: usize = 32;
+/// A question names one range for so many bytes of its answer.
+const BYTES_PER_PIN: usize = 512;
+/// And so many known ranges for each of those, at most.
+const KNOWN_PER_PIN: usize = 4;
 /// This doubles with each repeat, or a link that is only slow would be asked for ever more.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 const MOST_DOUBLINGS: u32 = 3;
@@ -43,9 +48,12 @@ pub(super) fn parse_at_once(text: String, most_bytes: usize) -> Receiver<Arc<Con
     receiver
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Subject {
-    Values(Vec<Pin>),
+    Values {
+        wanted: Vec<Pin>,
+        known: Vec<Pin>,
+    },
     /// The text of a configuration, from this offset on.
     Rules(PolicyVersion, usize),
 }
@@ -59,11 +67,24 @@ pub(crate) struct Question {
     most_bytes: usize,
 }
 
+impl Question {
+    /// An answer has this, as the question itself is long.
+    fn digest(&self) -> u64 {
+        xxh3_64(&postcard::to_stdvec(self).expect("plain values serialise"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Question(Question),
+    Answer(u64, Answer),
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
-    /// About the start of each of the first ranges that were asked for.
+    /// The ranges that were asked for, up to some position.
     Values {
-        pieces: Vec<Bytes>,
+        piece: Option<Bytes>,
         /// What the donor lacks too.
         forgotten: Vec<Pin>,
     },
@@ -82,7 +103,7 @@ pub(super) struct Node<'a> {
 
 #[derive(Default)]
 pub(super) struct Transfer {
-    /// By donor. The copies from one donor take turns, as the next mostly lacks the same.
+    /// By donor. The copies from one donor take turns, and each also gets the old values of those that wait.
     jobs: BTreeMap<NodeId, Job>,
     credits: BTreeMap<NodeId, Credit>,
     /// The copies that have been told that all is here, while their groups still list them.
@@ -117,6 +138,14 @@ impl Transfer {
         self.questions().map(|it| it.base).min()
     }
 
+    /// And it must keep these views.
+    pub(super) fn pins(&self) -> impl Iterator<Item = &Pin> {
+        self.questions().flat_map(|it| match &it.subject {
+            Subject::Values { known, .. } => &known[..],
+            Subject::Rules(..) => &[],
+        })
+    }
+
     fn questions(&self) -> impl Iterator<Item = &Question> {
         self.jobs.values().filter_map(|job| match &job.state {
             State::Asked(question, _) | State::Answered(question, _) => Some(question),
@@ -138,18 +167,25 @@ impl Transfer {
         let Some(whole_from) = self.whole_from(&node.table.read(), node.rules) else {
             return;
         };
-        for it @ &Joining { copy, .. } in joining.clone().filter(|it| it.floor >= whole_from) {
-            let donor = node.view.slot(copy.0).owner;
+        let (view, joining) = (node.view, joining.filter(|it| it.floor >= whole_from));
+        for it @ &Joining { copy, .. } in joining.clone() {
+            let donor = view.slot(copy.0).owner;
             let is_busy = self.jobs.get(&donor).is_some_and(|job| job.copy != copy);
             if is_busy || self.told.contains(&copy) {
                 continue;
             }
-            let mut job = (self.jobs.remove(&donor)).unwrap_or_else(|| Job::new(it, donor));
+            let others = joining
+                .clone()
+                .filter(|it| view.slot(it.copy.0).owner == donor);
+            let named = Vec::from_iter(others.map(|it| &it.pins));
+            let mut job = (self.jobs.remove(&donor))
+                .unwrap_or_else(|| Job::new(it, &named, donor, &node.table.read()));
             let turn = Turn {
+                floor: it.floor,
                 most_bytes: (self.credits.entry(donor).or_default().bytes()).min(MOST_PIECE_BYTES),
                 may_get_rules: self.jobs.values().all(|other| !other.is_getting_rules()),
             };
-            if job.step(it, turn, node, bus, now) {
+            if job.step(&named, turn, node, bus, now) {
                 self.told.push(copy);
                 bus.tell_slot(copy.0, ToSessions::PastKnown(copy));
             } else {
@@ -174,22 +210,23 @@ impl Transfer {
         view: &View,
         now: Instant,
     ) -> Option<Bytes> {
-        let (_, question, answer): (u8, Question, Option<Answer>) =
-            postcard::from_bytes(message).ok()?;
-        if question.generation != view.map.generation {
-            return None;
-        }
-        let Some(answer) = answer else {
-            let most_bytes = question.most_bytes.min(MOST_PIECE_BYTES);
-            let answer = answer_to(&question, most_bytes, donor)?;
-            return Some(encode(&question, Some(answer)));
+        let (digest, answer) = match postcard::from_bytes::<(u8, Message)>(message).ok()?.1 {
+            Message::Answer(digest, answer) => (digest, answer),
+            Message::Question(question) if question.generation != view.map.generation => {
+                return None;
+            }
+            Message::Question(question) => {
+                let most_bytes = question.most_bytes.min(MOST_PIECE_BYTES);
+                let answer = answer_to(&question, most_bytes, donor)?;
+                return Some(encode(Message::Answer(question.digest(), answer)));
+            }
         };
         let job = self.jobs.get_mut(&from)?;
         if let State::Asked(open, sent) = &job.state
-            && (&open.subject, open.base) == (&question.subject, question.base)
+            && open.digest() == digest
         {
             (self.credits.entry(from).or_default()).handle_ack(message.len(), *sent, now);
-            (job.state, job.timeouts) = (State::Answered(question, answer), 0);
+            (job.state, job.timeouts) = (State::Answered(open.clone(), answer), 0);
         }
         None
     }
@@ -197,17 +234,21 @@ impl Transfer {
 
 /// What a job may ask for.
 struct Turn {
+    floor: LogIndex,
     most_bytes: usize,
     /// There is memory for parsing only one configuration at a time.
     may_get_rules: bool,
 }
 
 impl Job {
-    fn new(joining: &Joining, donor: NodeId) -> Job {
+    fn new(joining: &Joining, named: &[&BTreeSet<Pin>], donor: NodeId, table: &LocRib) -> Job {
+        // A copy whose values have come with another's does not wait for those of the next.
+        let lacks_any = !table.gaps(joining.pins.iter().copied()).is_empty();
+        let pins = named.iter().copied().filter(|_| lacks_any).flatten();
         Job {
             copy: joining.copy,
             donor,
-            pins: joining.pins.clone(),
+            pins: pins.copied().collect(),
             versions: joining.versions.iter().copied().collect(),
             text: Vec::new(),
             state: State::Idle,
@@ -222,7 +263,7 @@ impl Job {
     /// Returns whether nothing is left to get.
     fn step(
         &mut self,
-        joining: &Joining,
+        named: &[&BTreeSet<Pin>],
         turn: Turn,
         node: &mut Node<'_>,
         bus: &mut Bus,
@@ -243,13 +284,13 @@ impl Job {
         };
         let timeout = ASK_AGAIN_AFTER * (1 << self.timeouts.min(MOST_DOUBLINGS));
         let question = match &self.state {
-            State::Idle => match self.next_subject(&joining.pins, node) {
+            State::Idle => match self.next_subject(named, turn.most_bytes, node) {
                 None => return true,
                 Some(Subject::Rules(..)) if !turn.may_get_rules => return false,
                 Some(subject) => Question {
                     generation: node.view.map.generation,
                     subject,
-                    base: joining.floor,
+                    base: turn.floor,
                     most_bytes: turn.most_bytes,
                 },
             },
@@ -263,24 +304,33 @@ impl Job {
             at: now,
             flight_bytes: question.most_bytes,
         };
-        bus.tell_deciding(ToDeciding::LocRibCopy(self.donor, encode(&question, None)));
+        bus.tell_deciding(ToDeciding::LocRibCopy(
+            self.donor,
+            encode(Message::Question(question.clone())),
+        ));
         self.state = State::Asked(question, sent);
         false
     }
 
-    /// The copy's sessions still hold `named`. One that has left a view never returns to it.
-    fn next_subject(&mut self, named: &BTreeSet<Pin>, node: &Node<'_>) -> Option<Subject> {
-        let (table, mut wanted) = (node.table.read(), Vec::new());
-        while wanted.len() < MOST_PINS_IN_A_QUESTION
-            && let Some(pin) = self.pins.pop_last()
-        {
-            let spans = overlapping(named, pin).filter_map(|it| it.span.within(pin.span));
-            let mut missing = spans.filter_map(|span| table.missing(pin.family, span, pin.index));
-            wanted.extend(missing.next().map(|span| (pin, Pin { span, ..pin })));
-        }
-        self.pins.extend(wanted.iter().map(|it| it.0));
-        if !wanted.is_empty() {
-            return Some(Subject::Values(wanted.iter().map(|it| it.1).collect()));
+    /// The sessions of the donor's copies still hold `named`. One that has left a view never returns to it.
+    fn next_subject(
+        &mut self,
+        named: &[&BTreeSet<Pin>],
+        most_bytes: usize,
+        node: &Node<'_>,
+    ) -> Option<Subject> {
+        let held = self.pins.iter().flat_map(|&pin| {
+            let others = named.iter().flat_map(move |it| overlapping(it, pin));
+            others.filter_map(move |it| it.within(pin.span))
+        });
+        let table = node.table.read();
+        let gaps = table.gaps(held);
+        self.pins = gaps.iter().copied().collect();
+        if let Some(gaps) = gaps.chunk_by(|a, b| a.family == b.family).next() {
+            let most = most_bytes.div_ceil(BYTES_PER_PIN);
+            let wanted = lowest(gaps.to_vec(), most);
+            let known = table.views_near(&wanted, KNOWN_PER_PIN * most);
+            return Some(Subject::Values { wanted, known });
         }
         // The log has yet to bring the later ones.
         let is_here = |it: &mut PolicyVersion| {
@@ -294,15 +344,14 @@ impl Job {
 
     fn take(&mut self, question: Question, mut answer: Answer, node: &mut Node<'_>) -> State {
         match &mut answer {
-            Answer::Values { pieces, forgotten } => {
+            Answer::Values { piece, forgotten } => {
                 forgotten.drain(..).for_each(|it| self.leave_out(it));
                 // After a piece that has come too late, the same is missing, and is asked for again.
-                while let Some(piece) = pieces.last() {
+                if let Some(piece) = piece {
                     let merged = node.table.write().merge_old_values(piece);
                     if let Merged::Early = merged.expect("workers speak one version") {
                         return State::Answered(question, answer);
                     }
-                    pieces.pop();
                 }
             }
             Answer::Rules(piece, is_last) => {
@@ -337,6 +386,18 @@ impl Job {
     }
 }
 
+/// The `most` ranges that begin first, up to where the next begins.
+fn lowest(mut pins: Vec<Pin>, most: usize) -> Vec<Pin> {
+    pins.sort_by_key(|it| it.span.start);
+    let mut starts = pins.iter().skip(most).map(|it| it.span.start);
+    let end = starts.find(|&it| it > pins[0].span.start);
+    let span = Span::new(0, end.unwrap_or(Span::ALL.end));
+    pins.iter()
+        .take(most)
+        .filter_map(|it| it.within(span))
+        .collect()
+}
+
 /// The ranges that have the same table and index as `pin`, and some of its positions.
 fn overlapping(all: &BTreeSet<Pin>, pin: Pin) -> impl Iterator<Item = Pin> {
     let [first, last] = [0, pin.span.end].map(|at| Pin {
@@ -356,7 +417,13 @@ fn answer_to(
         return None;
     }
     Some(match question.subject {
-        Subject::Values(ref pins) => old_values(pins, most_bytes, table)?,
+        Subject::Values {
+            ref wanted,
+            ref known,
+        } => Answer::Values {
+            piece: table.write_old_values(wanted, known, most_bytes),
+            forgotten: table.gaps(wanted.iter().copied()),
+        },
         Subject::Rules(version, offset) => {
             let text = rules.config(version).map(|it| it.text().as_bytes());
             text.and_then(|it| it.get(offset..))
@@ -368,25 +435,7 @@ fn answer_to(
     })
 }
 
-fn old_values(pins: &[Pin], mut room_bytes: usize, table: &LocRib) -> Option<Answer> {
-    let (mut pieces, mut forgotten) = (Vec::new(), Vec::new());
-    for &pin in pins {
-        match table.missing(pin.family, pin.span, pin.index) {
-            Some(span) if span.start == pin.span.start => forgotten.push(Pin { span, ..pin }),
-            _ => {
-                let piece = table.write_old_values(pin.family, pin.span, pin.index, room_bytes)?;
-                room_bytes = room_bytes.saturating_sub(piece.len());
-                pieces.push(piece);
-            }
-        }
-        if room_bytes == 0 {
-            break;
-        }
-    }
-    Some(Answer::Values { pieces, forgotten })
-}
-
-fn encode(question: &Question, answer: Option<Answer>) -> Bytes {
-    let encoded = postcard::to_stdvec(&(PAST_TAG, question, answer));
+fn encode(message: Message) -> Bytes {
+    let encoded = postcard::to_stdvec(&(PAST_TAG, message));
     encoded.expect("a vector takes any message").into()
 }

@@ -21,6 +21,28 @@ pub struct Pin {
     pub span: Span,
 }
 
+impl Pin {
+    /// The part of it that lies in a span.
+    pub fn within(self, span: Span) -> Option<Pin> {
+        (self.span.within(span)).map(|span| Pin { span, ..self })
+    }
+
+    /// The same views in order, with those joined that touch.
+    pub fn joined(pins: impl IntoIterator<Item = Pin>) -> Vec<Pin> {
+        let mut all = Vec::from_iter(pins);
+        all.sort_unstable();
+        let each = all.chunk_by(|a, b| a.family == b.family).flat_map(|pins| {
+            let Views(views) = pins.iter().map(|it| (it.index, it.span)).collect();
+            views.into_iter().map(|(index, span)| Pin {
+                index,
+                span,
+                ..pins[0]
+            })
+        });
+        each.collect()
+    }
+}
+
 /// All that a node's sessions hold, and may come to hold.
 #[derive(Clone, Debug)]
 pub struct Pins {
@@ -75,7 +97,7 @@ struct Views(Vec<(LogIndex, Span)>);
 impl FromIterator<(LogIndex, Span)> for Views {
     fn from_iter<I: IntoIterator<Item = (LogIndex, Span)>>(views: I) -> Views {
         let mut all = Vec::from_iter(views);
-        all.sort_unstable();
+        all.sort();
         all.dedup_by(|next, kept| {
             let touches = next.0 == kept.0 && next.1.start <= kept.1.end;
             if touches {
@@ -181,12 +203,19 @@ impl Known {
         self.skips = Skips(kept.collect());
     }
 
-    /// Adds a view that another node has told.
-    pub(super) fn add(&mut self, span: Span, index: LogIndex) {
+    /// Adds views that another node has told.
+    pub(super) fn add(&mut self, pins: &[Pin]) {
         self.merges += 1;
         for views in [&mut self.pinned, &mut self.exact] {
-            *views = views.0.iter().copied().chain([(index, span)]).collect();
+            let told = pins.iter().map(|it| (it.index, it.span));
+            *views = views.0.iter().copied().chain(told).collect();
         }
+    }
+
+    /// Its views between an index and `whole_from`, in order.
+    pub(super) fn after(&self, index: LogIndex) -> impl Iterator<Item = (LogIndex, Span)> {
+        let first = self.pinned.0.partition_point(|it| it.0 <= index);
+        self.pinned.0[first..].iter().copied()
     }
 
     /// The indexes that some slow peer pins, in order, some of them several times.

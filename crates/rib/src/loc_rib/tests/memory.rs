@@ -162,3 +162,50 @@ fn the_store_gives_its_memory_back_though_its_last_decision_stays() {
     assert!(table.decision_bytes() < crowded_bytes / 20);
     assert_eq!(table.get(aimed(many)).unwrap().bytes(), last);
 }
+
+/// Bug 1081. A hundred peers stall one after another, and a joiner is told their views in ten lots.
+#[test]
+fn a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest() {
+    let (mut donor, mut pins) = (LocRib::default(), Vec::new());
+    (0..1000).for_each(|route| announce(&mut donor, 1, route..route + 1, 100));
+    for first in (0..1000).step_by(10) {
+        pins.push(Pin {
+            family: Family::Ipv6,
+            index: donor.changed(),
+            span: Span::ALL,
+        });
+        announce(&mut donor, 1, first..first + 10, 100);
+    }
+    let told_bytes = |lots: &[Vec<Pin>]| {
+        let (mut joiner, mut bytes) = (LocRib::skipping_to(donor.applied()), 0);
+        for shard in ShardId::all() {
+            assert_eq!(
+                joiner.merge_shard(shard, &donor.write_shard(shard)),
+                Ok(true)
+            );
+        }
+        joiner.mark_complete();
+        for lot in lots {
+            while let wanted @ [_, ..] = &joiner.gaps(lot.clone())[..] {
+                let piece = donor
+                    .write_old_values(wanted, &joiner.views_near(wanted, 40), 1 << 20)
+                    .unwrap();
+                assert_eq!(joiner.merge_old_values(&piece), Ok(Merged::Done));
+                bytes += piece.len();
+            }
+        }
+        for pin in lots.concat() {
+            assert_eq!(
+                differences(&joiner, pin.index),
+                differences(&donor, pin.index)
+            );
+        }
+        bytes
+    };
+    let lot = |n: usize| pins.iter().copied().skip(n * 7 % 10).step_by(10).collect();
+    let (one, all) = (
+        told_bytes(&[vec![pins[0]]]),
+        told_bytes(&Vec::from_iter((0..10).map(lot))),
+    );
+    assert!(all < 5 * one, "{all} bytes, against {one}");
+}

@@ -260,12 +260,22 @@ impl World<'_> {
                 Merged::Early => return self.nodes[node].old_values = Some(bytes),
             }
         }
-        let (table, peer) = (&self.nodes[node].table, &self.peers[peer]);
+        let (table, donor) = (&self.nodes[node].table, &self.nodes[donor].table);
         let most_bytes = [300, 99_999, 99_999][self.random.random_range(0..3)];
-        let (donor, mut missing) = (&self.nodes[donor].table, peer.missing(table));
-        missing.take_if(|it| !table.is_ready() || it.1 > donor.changed());
-        let write = |(span, index)| donor.write_old_values(Family::Ipv6, span, index, most_bytes);
-        self.nodes[node].old_values = missing.and_then(write);
+        let (family, ranges) = (
+            Family::Ipv6,
+            self.peers[peer.saturating_sub(2)..=peer]
+                .iter()
+                .flat_map(|it| &it.ranges),
+        );
+        let mut wanted = table.gaps(ranges.map(|&(span, index)| Pin {
+            family,
+            index,
+            span,
+        }));
+        wanted.retain(|it| table.is_ready() && it.index <= donor.changed());
+        let known = table.views_near(&wanted, 8);
+        self.nodes[node].old_values = donor.write_old_values(&wanted, &known, most_bytes);
     }
 
     /// All is given back once no peer holds anything old.

@@ -82,13 +82,15 @@ impl Node {
 
     /// Gets from a session's owner all that it needs to serve that session. Returns false if it would have to ask again.
     pub(super) fn learn(&mut self, owner: &Node, holds: &Holds, piece_bytes: usize) -> bool {
-        for pin in holds.pins() {
-            while let Some(span) = self.table.missing(pin.family, pin.span, pin.index) {
-                let old = (owner.table).write_old_values(pin.family, span, pin.index, piece_bytes);
-                let merged = self.table.merge_old_values(&old.unwrap()).unwrap();
-                if merged != Merged::Done {
-                    return false;
-                }
+        loop {
+            let gaps = self.table.gaps(holds.pins());
+            let Some(wanted) = gaps.chunk_by(|a, b| a.family == b.family).next() else {
+                break;
+            };
+            let known = self.table.views_near(wanted, 8);
+            let old = owner.table.write_old_values(wanted, &known, piece_bytes);
+            if self.table.merge_old_values(&old.unwrap()).unwrap() != Merged::Done {
+                return false;
             }
         }
         self.learn_rules(owner, holds);

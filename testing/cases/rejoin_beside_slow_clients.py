@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""Beside slow clients, a restarted node takes minutes to become a standby again.
+
+Six hundred clients hold 200,000 routes, and stop reading one after another under churn. Then half of the routes
+change, the others go, and a node restarts. The cluster must settle within 30 s. Afterwards twenty of the clients
+read on, some of them from the restarted node, and must end with the table of a client that always read.
+
+CONTROL=1: the clients stop reading all at once.
+"""
+
+import os
+import time
+
+from common import Peer, wait_for
+from shares import table, withdrawals
+from speakers import V4, Speaker, both_versions, run_lab, say, settle
+
+ROUTES, CLIENTS, CHECKED = 200_000, 600, 20
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def check(lab):
+    feed, prompt = Speaker("198.18.1.1", [V4], 90), Peer("198.19.9.1", ipv6=False)
+    feed.send(table(feed, 0, ROUTES, together=200))
+    assert wait_for(lambda: len(prompt.routes) == ROUTES, 60), "no table"
+    addresses = [f"198.19.{n // 250}.{n % 250 + 1}" for n in range(CLIENTS)]
+    clients = [Peer(it, ipv6=False, keep=n < CHECKED, buffer=8192) for n, it in enumerate(addresses)]
+    assert wait_for(lambda: all(it.received > 4 * ROUTES for it in clients), 60), "no first tables"
+    time.sleep(2)
+    for n, client in enumerate(clients):
+        client.reads = False
+        if not CONTROL:
+            feed.send(table(feed, n * 300, 300, together=1))
+            time.sleep(0.02)
+    feed.send(table(feed, 0, ROUTES // 2, length=20) + withdrawals(feed, ROUTES // 2, ROUTES // 2))
+    assert wait_for(lambda: len(prompt.routes) == ROUTES // 2, 60), "the changes did not come"
+    lab.fault("kill", 3)
+    time.sleep(2)
+    lab.fault("restart", 3)
+    began = time.monotonic()
+    if not settle(lab, 30):
+        return ["the cluster had not settled 30 s after the restart"]
+    say(f"settled after {time.monotonic() - began:.1f} s")
+    for client in clients[:CHECKED]:
+        client.reads = True
+    if not wait_for(lambda: all(it.routes == prompt.routes for it in clients[:CHECKED]), 30):
+        return ["a client that read on has a wrong table"]
+    return [f"the session of {it.address} ended: {it.ended}" for it in [feed, prompt, *clients] if it.ended][:3]
+
+
+run_lab(check, both_versions(rest="[memory]\nbudget_mib = 4096\n", hold=90), nodes=5, seconds=240)
