@@ -106,7 +106,9 @@ impl Retention {
             has_joiners,
             now,
         );
-        if table.history_bytes() > most_bytes + budget.total_bytes / 2 {
+        let overdraft_bytes = budget.total_bytes / 2;
+        table.allow_overdraft(overdraft_bytes);
+        if table.history_bytes() > most_bytes + overdraft_bytes / 8 * 7 {
             self.raise_overdue(now);
         }
         let spared = match self.overflow.is_recent(now) {

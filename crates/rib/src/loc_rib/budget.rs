@@ -6,11 +6,14 @@
 //!    they need that or not.
 //! 2. What is left of them is a row for each withdrawn route. If those are too many, the oldest views are given up,
 //!    and their sessions end when they read on.
-//! 3. A source may replace large decisions faster than anybody can be told. Then those are shed for all peers.
+//! 3. While all room is full, slow peers lose the replaced decisions of the source that has most.
+//!
+//! Peers that read promptly pay for none of this. They need the changes of the last seconds, and so shards
+//! are held to a [rate](LocRib::replacement_rate) at which those fit. Only past an overdraft does the third remedy take their values too.
 
 use ids::LogIndex;
 
-use super::{LocRib, Pins, page::Pinned, upkeep::Orders};
+use super::{LocRib, Pins, page::Pinned, pins::Need, upkeep::Orders};
 use crate::{
     limits::{HISTORY_BYTES, THOROUGH_ROUNDS},
     tables::each_table,
@@ -19,6 +22,7 @@ use crate::{
 pub(super) struct Budget {
     slow_bytes: usize,
     most_bytes: usize,
+    overdraft_bytes: usize,
     /// The pins have changed since the last round began.
     is_due: bool,
     /// The round that is under way, unless its outcome has been judged.
@@ -34,6 +38,7 @@ impl Default for Budget {
         Budget {
             slow_bytes: HISTORY_BYTES,
             most_bytes: 4 * HISTORY_BYTES,
+            overdraft_bytes: 0,
             is_due: false,
             round: None,
             rounds: 0,
@@ -58,6 +63,19 @@ impl LocRib {
     /// `most_bytes` before they are given up. All of [`LocRib::history_bytes`] may take `most_bytes`.
     pub fn limit_history(&mut self, slow_bytes: usize, most_bytes: usize) {
         (self.budget.slow_bytes, self.budget.most_bytes) = (slow_bytes, most_bytes);
+    }
+
+    /// Allows so much more for the peers that are not slow.
+    pub fn allow_overdraft(&mut self, bytes: usize) {
+        self.budget.overdraft_bytes = bytes;
+    }
+
+    /// The bytes of decisions that all shards together may propose in a second, if those that they have lately
+    /// replaced are about to fill their room. With ADD-PATH, each change of one path replaces a decision that has all.
+    pub fn replacement_rate(&self) -> Option<usize> {
+        let each = each_table!(&self.tables, table => table.lately_replaced_bytes());
+        let (bytes, room_bytes) = (each.iter().sum::<usize>(), self.budget.most_bytes / 2);
+        (bytes > room_bytes / 4).then(|| room_bytes.saturating_sub(bytes))
     }
 
     /// Does one slice of forgetting. Returns whether more is left.
@@ -89,10 +107,16 @@ impl LocRib {
             hog: None,
         };
         let least_bytes = self.budget.most_bytes / 8;
+        let excess_bytes = self.history_bytes().saturating_sub(self.budget.most_bytes);
+        let need = if excess_bytes > self.budget.overdraft_bytes {
+            Need::Exact
+        } else {
+            Need::Slow
+        };
         self.budget.round = Some(orders);
         each_table!(&mut self.tables, table => {
             let (account, bytes) = table.values.decisions.accounts.most_replaced();
-            let hog = (is_full && bytes > least_bytes).then_some(account);
+            let hog = (is_full && bytes > least_bytes).then_some((account, need));
             table.begin_round(Orders { hog, ..orders });
         });
         if is_full {

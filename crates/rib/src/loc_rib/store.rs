@@ -204,6 +204,8 @@ pub(super) struct Store {
     /// What the decisions of entries take.
     in_force: Weight,
     replaced_bytes: usize,
+    /// What all decisions took that have ever been replaced.
+    pub(super) turnover_bytes: usize,
     stored: Vec<Stored>,
     /// Who has made each joint decision in force. A table that has never had one keeps this empty.
     makers: Vec<AccountId>,
@@ -217,6 +219,7 @@ impl Default for Store {
             accounts: Accounts::default(),
             in_force: Weight::default(),
             replaced_bytes: 0,
+            turnover_bytes: 0,
             stored: Vec::new(),
             makers: Vec::new(),
             vacant: Vec::new(),
@@ -384,6 +387,7 @@ impl Store {
         let payer = self.accounts.get_mut(payer);
         self.in_force -= weight;
         self.replaced_bytes += weight.bytes;
+        self.turnover_bytes += weight.bytes;
         payer.replaced_bytes += weight.bytes;
     }
 

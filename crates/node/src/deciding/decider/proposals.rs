@@ -19,11 +19,16 @@ const GAPS_PER_AGE: u32 = 16;
 /// A log that takes longer than this has stalled, and more proposals would only merge less.
 const MOST_AGE: Duration = Duration::from_millis(500);
 
+/// However short memory is, a node proposes this often.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// When each was made that has not come back through the log, and its bytes.
     in_flight: VecDeque<(Instant, usize)>,
     next: Option<Instant>,
+    /// Unlike `next`, this holds also when all have come back.
+    paused_until: Option<Instant>,
 }
 
 impl Proposals {
@@ -39,6 +44,12 @@ impl Proposals {
         self.next = (!may_follow).then(|| now + gap);
     }
 
+    /// Makes the next wait for as long as one of `bytes` takes at a rate.
+    pub(super) fn keep_to(&mut self, bytes_per_s: usize, bytes: usize, now: Instant) {
+        let pause = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+        self.paused_until = Some(now + pause.min(LONGEST_PAUSE));
+    }
+
     pub(super) fn handle_applied(&mut self, proposals: usize) {
         self.in_flight.drain(..proposals);
         self.next = self.next.filter(|_| !self.in_flight.is_empty());
@@ -49,7 +60,11 @@ impl Proposals {
         let bytes = || self.in_flight.iter().map(|it| it.1).sum::<usize>();
         let has_room = self.in_flight() < LARGE_IN_FLIGHT
             || self.age(now) < MOST_AGE && bytes() < OVERLAP_BYTES;
-        has_room.then(|| self.next.map_or(now, |at| at.max(now)))
+        has_room.then(|| {
+            self.next
+                .max(self.paused_until)
+                .map_or(now, |at| at.max(now))
+        })
     }
 
     fn age(&self, now: Instant) -> Duration {
@@ -83,6 +98,21 @@ mod tests {
     fn small_proposals_do_not_wait_for_a_far_commit() {
         let (wait_ms, in_flight) = run(1000, 50);
         assert!(wait_ms <= 4 && in_flight <= 40, "{wait_ms} ms, {in_flight}");
+    }
+
+    /// Bug 901.
+    #[test]
+    fn a_rate_delays_the_next_proposal_by_a_second_at_most() {
+        for (bytes_per_s, wait_ms) in [(4000, 250), (0, 1000)] {
+            let (mut proposals, now) = (Proposals::default(), Instant::now());
+            proposals.note(1000, true, now);
+            proposals.keep_to(bytes_per_s, 1000, now);
+            proposals.handle_applied(1);
+            assert_eq!(
+                proposals.due(now),
+                Some(now + Duration::from_millis(wait_ms))
+            );
+        }
     }
 
     #[test]

@@ -209,3 +209,30 @@ fn a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest(
     );
     assert!(all < 5 * one, "{all} bytes, against {one}");
 }
+
+/// Bug 901.
+#[test]
+fn large_changes_are_slowed_and_cost_a_prompt_peer_nothing() {
+    let (mut table, most_bytes) = (LocRib::default(), 100 << 10);
+    table.limit_history(most_bytes, most_bytes);
+    table.allow_overdraft(most_bytes);
+    let change_all = |table: &mut LocRib| (0..20).for_each(|n| announce(table, 1, n..n + 1, 4000));
+    change_all(&mut table);
+    let slow = table.changed();
+    change_all(&mut table);
+    rest_with(&mut table, &[(slow, true)]);
+    assert_eq!(
+        (differences(&table, slow), table.replacement_rate()),
+        ((20, 0), None)
+    );
+    let prompt = table.changed();
+    change_all(&mut table);
+    while table.tidy() {}
+    assert_eq!(
+        [slow, prompt].map(|it| differences(&table, it)),
+        [(20, 20), (20, 0)]
+    );
+    assert_eq!(table.replacement_rate(), Some(0));
+    rest(&mut table);
+    assert_eq!(table.replacement_rate(), None);
+}
