@@ -26,14 +26,16 @@ def check(lab):
     addresses = [f"198.19.{n // 250}.{n % 250 + 1}" for n in range(CLIENTS)]
     clients = [Peer(it, ipv6=False, keep=n < CHECKED, buffer=8192) for n, it in enumerate(addresses)]
     assert wait_for(lambda: all(it.received > 4 * ROUTES for it in clients), 60), "no first tables"
+    say("all have their tables")
     time.sleep(2)
     for n, client in enumerate(clients):
         client.reads = False
         if not CONTROL:
-            feed.send(table(feed, n * 300, 300, together=1))
+            feed.send(table(feed, n * 300, 300, together=30, length=200))
             time.sleep(0.02)
-    feed.send(table(feed, 0, ROUTES // 2, length=20) + withdrawals(feed, ROUTES // 2, ROUTES // 2))
+    feed.send(table(feed, 0, ROUTES // 2) + withdrawals(feed, ROUTES // 2, ROUTES // 2))
     assert wait_for(lambda: len(prompt.routes) == ROUTES // 2, 60), "the changes did not come"
+    say("all are behind")
     lab.fault("kill", 3)
     time.sleep(2)
     lab.fault("restart", 3)
@@ -44,7 +46,8 @@ def check(lab):
     for client in clients[:CHECKED]:
         client.reads = True
     if not wait_for(lambda: all(it.routes == prompt.routes for it in clients[:CHECKED]), 30):
-        return ["a client that read on has a wrong table"]
+        wrong = [(len(it.routes), it.received, it.ended) for it in clients[:CHECKED] if it.routes != prompt.routes]
+        return [f"clients that read on have wrong tables (routes, bytes read, end): {wrong}"]
     return [f"the session of {it.address} ended: {it.ended}" for it in [feed, prompt, *clients] if it.ended][:3]
 
 

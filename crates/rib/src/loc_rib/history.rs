@@ -16,7 +16,7 @@ use crate::{
 /// The offset of no entry.
 const NONE: u32 = u32::MAX;
 
-/// A page's undo entries after some index, by row.
+/// A page's undo entries, by row.
 pub(super) struct Histories<'a, F: TableFormat> {
     page: &'a Page<F>,
     entries: &'a [Undo<F::Payload>],
@@ -26,8 +26,8 @@ pub(super) struct Histories<'a, F: TableFormat> {
 }
 
 impl<'a, F: TableFormat> Histories<'a, F> {
-    pub(super) fn new(page: &'a Page<F>, from: LogIndex) -> Self {
-        let (entries, mut last) = (page.since(from), vec![NONE; page.rows.len()]);
+    pub(super) fn new(page: &'a Page<F>) -> Self {
+        let (entries, mut last) = (&page.undo[..], vec![NONE; page.rows.len()]);
         let link =
             |(at, entry): (u32, &Undo<_>)| std::mem::replace(&mut last[entry.row as usize], at);
         let earlier = (0..).zip(entries).map(link).collect();
@@ -39,10 +39,16 @@ impl<'a, F: TableFormat> Histories<'a, F> {
         }
     }
 
-    /// The rows in a span that have changed or are meant anyway, in order of position.
-    pub(super) fn rows(&self, span: Span, is_meant: impl Fn(u32) -> bool) -> Vec<(Position, u32)> {
+    /// The rows in a span that have changed after an index or are meant anyway, in order of position.
+    pub(super) fn rows(
+        &self,
+        span: Span,
+        from: LogIndex,
+        is_meant: impl Fn(u32) -> bool,
+    ) -> Vec<(Position, u32)> {
         let rows = (0..).zip(&self.page.rows).filter(|&(number, row)| {
-            (self.last[number as usize] != NONE || is_meant(number))
+            let last = self.entries.get(self.last[number as usize] as usize);
+            (last.is_some_and(|it| it.index > from) || is_meant(number))
                 && !row.is_vacant()
                 && span.within(row.home.span()).is_some()
         });

@@ -178,9 +178,9 @@ impl<F: TableFormat> Table<F> {
                 break;
             }
             effort += page.changes_since(from);
-            let histories = Histories::new(page, from);
+            let histories = Histories::new(page);
             for run in histories
-                .rows(span, |_| base == LogIndex(0))
+                .rows(span, from, |_| base == LogIndex(0))
                 .chunk_by(|a, b| a.0 == b.0)
             {
                 let views = covering.each_mut().map(|it| it.at(run[0].0));
@@ -312,7 +312,7 @@ impl<F: TableFormat> Table<F> {
             found.inspect(|&(page, row)| told.entry(page).or_default().push((row, index, value)));
         }
         let mut covering = [&head.wanted, &head.known].map(|it| Covering::new(it));
-        let own = self.known.after(oldest(&head.wanted));
+        let own = self.known.after(LogIndex(0));
         let own = Vec::from_iter(own.filter(|it| it.1.within(head.span).is_some()));
         for page in Vec::from_iter(self.pages.numbers(head.span)) {
             let span = self.pages.page(page).span;
@@ -343,11 +343,8 @@ impl<F: TableFormat> Table<F> {
         let page = self.pages.page(number);
         let mut told_of = vec![&told[..0]; page.rows.len()];
         (told.chunk_by(|a, b| a.0 == b.0)).for_each(|it| told_of[it[0].0 as usize] = it);
-        let (histories, is_whole) = (
-            Histories::new(page, oldest(&head.wanted)),
-            head.base == LogIndex(0),
-        );
-        let rows = histories.rows(head.span, |row| {
+        let (histories, is_whole) = (Histories::new(page), head.base == LogIndex(0));
+        let rows = histories.rows(head.span, oldest(&head.wanted), |row| {
             is_whole || !told_of[row as usize].is_empty()
         });
         if rows.is_empty() {
@@ -362,14 +359,14 @@ impl<F: TableFormat> Table<F> {
                 histories.of(row),
                 told,
                 [wanted, known, kept],
-                |[first, last], [had, due]| {
-                    let mut entry = |index, old| Undo {
+                |first, (last, due)| {
+                    let mut entry = |(index, old)| Undo {
                         index,
                         row,
                         old: self.values.hold(old),
                     };
-                    starts.push(entry(first, had));
-                    ends.push(entry(LogIndex(last.0 + 1), due));
+                    starts.extend(first.map(&mut entry));
+                    ends.push(entry((LogIndex(last.0 + 1), due)));
                 },
             );
         }
@@ -418,13 +415,14 @@ fn differences<P: Payload>(
     }
 }
 
-/// The reverse of [`differences`]. Lists the runs of `wanted` views in which a row is wrong, each with the value
-/// that it has and the one that it is due. No index of `kept`, which has all of `known`, lies inside a run.
+/// The reverse of [`differences`]. Lists the runs of indexes in which a row is wrong for some `wanted` views: the first with
+/// the value before it, unless an undo entry has that, and the last with the value that is due. No index of `kept`,
+/// which has all of `known`, lies inside a run.
 fn corrections<P: Payload>(
     mut history: History<'_, P>,
     (told, base): (&[Told<P>], LogIndex),
     [wanted, known, kept]: [&[LogIndex]; 3],
-    mut each: impl FnMut([LogIndex; 2], [Value<P>; 2]),
+    mut each: impl FnMut(Option<(LogIndex, Value<P>)>, (LogIndex, Value<P>)),
 ) {
     let after = |it: Option<LogIndex>| it.map_or(LogIndex(0), |it| LogIndex(it.0 + 1));
     let (at_base, mut end, mut of_known) = (history.at_base(base), LogIndex(u64::MAX), history);
@@ -439,7 +437,8 @@ fn corrections<P: Payload>(
         end = since.max(after(earlier.last().map(|it| it.1)));
         if had != due {
             end = end.max(after(last_before(kept, view)));
-            each([first_from(wanted, end).unwrap_or(view), view], [had, due]);
+            // It takes in the indexes below that nobody knows, as the next view to be told there is most likely the same.
+            each((end > since).then_some((end, had)), (view, due));
         }
     }
 }
