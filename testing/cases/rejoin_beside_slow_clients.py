@@ -11,16 +11,29 @@ CONTROL=1: the clients stop reading all at once.
 import os
 import time
 
-from common import Peer, wait_for
-from shares import table, withdrawals
-from speakers import V4, Speaker, both_versions, run_lab, say, settle
+from common import Peer, message, update, wait_for
+from shares import keys
+from speakers import both_versions, run_lab, say, settle
 
 ROUTES, CLIENTS, CHECKED = 200_000, 600, 20
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
+def field(first, count):
+    return b"".join(it[1] for it in keys(first, count))
+
+
+def table(feed, first, count, together=5, length=0):
+    """Each UPDATE has an origin AS of its own."""
+    messages = []
+    for at in range(first, first + count, together):
+        attributes = feed.attributes(path=[feed.asn] * (1 + length) + [100_000 + at])
+        messages.append(update(attributes, field(at, together)))
+    return b"".join(messages)
+
+
 def check(lab):
-    feed, prompt = Speaker("198.18.1.1", [V4], 90), Peer("198.19.9.1", ipv6=False)
+    feed, prompt = Peer("198.18.1.1", ipv6=False), Peer("198.19.9.1", ipv6=False)
     feed.send(table(feed, 0, ROUTES, together=200))
     assert wait_for(lambda: len(prompt.routes) == ROUTES, 60), "no table"
     addresses = [f"198.19.{n // 250}.{n % 250 + 1}" for n in range(CLIENTS)]
@@ -33,7 +46,9 @@ def check(lab):
         if not CONTROL:
             feed.send(table(feed, n * 300, 300, together=30, length=200))
             time.sleep(0.02)
-    feed.send(table(feed, 0, ROUTES // 2) + withdrawals(feed, ROUTES // 2, ROUTES // 2))
+    feed.send(table(feed, 0, ROUTES // 2))
+    for at in range(ROUTES // 2, ROUTES, 500):
+        feed.send(message(2, (4 * 500).to_bytes(2, "big") + field(at, 500) + bytes(2)))
     assert wait_for(lambda: len(prompt.routes) == ROUTES // 2, 60), "the changes did not come"
     say("all are behind")
     lab.fault("kill", 3)
