@@ -6,6 +6,6 @@
 
 **Cause.** That of [bug 902](bug-902-changes-wait-for-a-slow-table.md). The IPv4 view was older than `whole_from` at each pull, so it counted as a backlog, and stood behind the older one of the first table.
 
-**Fix.** That of bug 902. Labelled routes take as many bytes as before.
+**Fix.** That of bug 902. [Bug 915](bug-915-labelled-churn-closes-readers.md) has made the table shorter too.
 
 **Test.** `a_change_overtakes_the_first_table_of_another_family_however_late_its_peer_reads`, and `labelled_table_holds_up_other_families.py`.

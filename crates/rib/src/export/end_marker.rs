@@ -6,8 +6,9 @@ use bgp::{RefreshKind, end_of_rib};
 
 use super::{
     chunk::Chunk,
+    filters::Filtering,
     holds::{Owed, Postponed, View},
-    pull::{Lane, Pull},
+    pull::{Lane, Past, Pull},
     source::Scope,
     update_group::UpdateGroup,
 };
@@ -26,7 +27,7 @@ enum Awaited {
     Round,
     /// The rules change faster than the peer gets round, and the exporter has yet to find out what they `reveal`.
     Comparison,
-    /// Likewise, and they reveal routes here. A list of more than [`LAST_PAGES`] is not complete.
+    /// They reveal routes here, or a new filter changes some. A list of more than [`LAST_PAGES`] is not complete.
     Spans(Vec<Span>),
 }
 
@@ -101,7 +102,9 @@ impl Pull<'_> {
     fn awaited(&mut self, lane: &Lane<'_>) -> Awaited {
         let ranges = &lane.holds.ranges;
         let is_unsent = |view: View| {
-            view != lane.now && (view.is_empty() || view.is_stale || view.filter != lane.now.filter)
+            // A quick peer gets round between two changes of its filter.
+            let awaits_filter = view.filter != lane.now.filter && !self.pace.is_slow;
+            view != lane.now && (view.is_empty() || view.is_stale || awaits_filter)
         };
         if ranges.views().any(is_unsent) || lane.filters.delay_end_of_rib(lane.holds.family) {
             return Awaited::Round;
@@ -111,17 +114,34 @@ impl Pull<'_> {
             .filter(|&(_, view)| view != lane.now);
         let pasts = others.map(|(span, view)| (span, self.past(lane, view)));
         let former = Vec::from_iter(pasts.filter(|(_, past)| past.scope == Scope::Whole));
-        let Some(oldest) = former.iter().map(|(_, past)| past.view.rules.oldest).min() else {
-            return Awaited::Nothing;
+        let has_other_rules = |past: &Past| {
+            (past.group.as_ref()).map_or(past.view.rules != lane.now.rules, |it| {
+                !lane.rules.continue_from(past.view.rules, it)
+            })
         };
+        let versions = former
+            .iter()
+            .filter(|it| has_other_rules(&it.1))
+            .map(|it| it.1.view.rules.oldest);
         // A peer that gets round between two changes never has a range from before both.
-        if oldest + 2 > lane.rules.id.oldest {
+        if versions
+            .min()
+            .is_some_and(|it| it + 2 > lane.rules.id.oldest)
+        {
             return Awaited::Round;
         }
         let (mut awaited, mut spans) = (Awaited::Nothing, Vec::new());
         for (span, past) in former {
             if spans.len() > LAST_PAGES {
                 break;
+            }
+            if past.view.filter != lane.now.filter {
+                let both = [past.view, lane.now].map(|it| lane.filters.get(it.filter));
+                let toggled = Filtering::between(both, true).touched;
+                spans.extend(lane.source.pages_with(span, past.view.index, &toggled));
+            }
+            if !has_other_rules(&past) {
+                continue;
             }
             let Some(group) = past.group else {
                 spans.push(span);

@@ -89,6 +89,10 @@ impl Filters {
         self.all[usize::from(id.checked_sub(1)?)].as_ref()
     }
 
+    pub(super) fn are_all_taken(&self) -> bool {
+        self.all.iter().all(Option::is_some)
+    }
+
     #[inline]
     pub(super) fn wanted_in(&self, family: Family) -> FilterId {
         match self.wanted != NO_FILTER && family.is_constrained() {

@@ -1,6 +1,7 @@
 //! The routes that are sent ahead of a peer's backlog, wherever they lie. Each splits its range.
 //!
-//! Those are the few changes of a calm table, and the routes that the peer has lost because they moved.
+//! Those are the few changes of a calm table, the routes that the peer has lost because they moved, and the
+//! ranges that keep its next filter of route targets waiting.
 
 use ids::LogIndex;
 
@@ -81,6 +82,25 @@ impl Pull<'_> {
                 span = Span::new(first.start, last.end);
             }
             self.advance_all(lane, span);
+        }
+    }
+
+    /// Brings the ranges of former filters under the present one, if the session can name no further. `views` has the oldest last.
+    pub(super) fn leave_former_filters(&mut self, lane: &mut Lane<'_>, views: &[View]) {
+        if !lane.filters.are_all_taken() {
+            return;
+        }
+        let filter = lane.now.filter;
+        for &view in views
+            .iter()
+            .rev()
+            .filter(|it| !it.is_empty() && it.filter != filter)
+        {
+            let past = self.past(lane, view);
+            self.advance(lane, &past, Span::ALL);
+            if !self.has_room() {
+                return;
+            }
         }
     }
 }

@@ -110,6 +110,7 @@ impl Pull<'_> {
             let mut views = self.leave_backlog(&mut lane);
             if !views.is_empty() {
                 self.send_returned(&mut lane, oldest);
+                self.leave_former_filters(&mut lane, &views);
             }
             if lane.holds.family.is_constrained() {
                 self.wait_out_load(&lane, &mut views);
@@ -223,16 +224,21 @@ impl Pull<'_> {
         true
     }
 
+    /// Takes one step in a span, whatever its views, and more while there is room.
     pub(super) fn advance_all(&mut self, lane: &mut Lane<'_>, span: Span) {
+        let had_bytes = self.tally.sent_bytes;
         let views = lane.holds.ranges.within(span).map(|(_, view)| view);
         for view in SmallVec::<[View; 2]>::from_iter(views.filter(|&it| it != lane.now)) {
             let past = self.past(lane, view);
             self.advance(lane, &past, span);
+            if !self.has_room() && self.tally.sent_bytes > had_bytes {
+                return;
+            }
         }
     }
 
-    /// Takes one step in a span, and more while there is room.
-    fn advance(&mut self, lane: &mut Lane<'_>, past: &Past, mut span: Span) {
+    /// The same for one view.
+    pub(super) fn advance(&mut self, lane: &mut Lane<'_>, past: &Past, mut span: Span) {
         while let Some(end) = self.step(lane, past, span, Work::Urgent)
             && end < span.end
             && self.has_room()

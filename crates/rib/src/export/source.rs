@@ -136,6 +136,9 @@ pub(super) trait Source {
     /// How many changes of a page it remembers after an index.
     fn changes_in(&self, page: Span, after: LogIndex) -> usize;
 
+    /// The parts of a span, by page, in which a route may have one of some targets, now or at an index.
+    fn pages_with(&self, span: Span, from: LogIndex, targets: &TargetFilter) -> Vec<Span>;
+
     /// How many ranges are pinned.
     fn pin_count(&self) -> usize;
 
@@ -242,6 +245,18 @@ impl<F: TableFormat> Source for Table<F> {
 
     fn changes_in(&self, page: Span, after: LogIndex) -> usize {
         self.pages(page).map(|it| it.changes_since(after)).sum()
+    }
+
+    fn pages_with(&self, span: Span, from: LogIndex, targets: &TargetFilter) -> Vec<Span> {
+        let mut seen = Seen::default();
+        let pages = self.pages(span).filter(|page| {
+            let mut has_some = page.may_have(targets);
+            page.diff(span, from, false, &mut seen, |_, old, _| {
+                has_some = has_some || old.is_shed() || may_pass(self, old, targets);
+            });
+            has_some
+        });
+        pages.filter_map(|it| it.span().within(span)).collect()
     }
 
     fn pin_count(&self) -> usize {
@@ -429,14 +444,10 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
         }
     }
     if let Some(filtering) = job.own_filtering() {
-        let may_pass = |value, filter: &TargetFilter| {
-            let mut paths = table
-                .levels(value)
-                .flat_map(|it| table.decision(it.0).paths());
-            paths.any(|path| filter.passes(path.attrs))
-        };
         let wanted = found.iter().filter(|(_, [old, new])| {
-            old.is_shed() || may_pass(new, &filtering.after) || may_pass(old, filtering.before())
+            old.is_shed()
+                || may_pass(table, new, &filtering.after)
+                || may_pass(table, old, filtering.before())
         });
         // Reading a route's targets costs about half of what encoding it does.
         scanned += 4 * found.len();
@@ -446,6 +457,17 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
     rows.periods = periods;
     add_default_route(job, &mut rows.rows);
     (rows, scanned)
+}
+
+fn may_pass<F: TableFormat>(
+    table: &Table<F>,
+    value: &Value<F::Payload>,
+    filter: &TargetFilter,
+) -> bool {
+    let mut paths = table
+        .levels(value)
+        .flat_map(|it| table.decision(it.0).paths());
+    paths.any(|path| filter.passes(path.attrs))
 }
 
 /// Groups may originate a default route, so that has a row also if the table has none. Its position is fixed, as it is urgent.

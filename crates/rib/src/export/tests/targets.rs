@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{
-    bench::{Bench, Peer, SOURCE, announced, config, path, prefix, withdrawn},
+    bench::{Bench, ONE_STEP, Peer, SOURCE, announced, config, path, prefix, withdrawn},
     wire::TestPath,
 };
 use crate::{EXPORT_BYTES, Pace, test_names as names};
@@ -155,4 +155,39 @@ fn a_slow_peer_stays_on_the_chain_in_a_load_but_not_in_churn_or_if_memory_is_sho
     assert!(is_still_following(true, 1000 * EXPORT_BYTES));
     assert!(!is_still_following(false, 1000 * EXPORT_BYTES));
     assert!(!is_still_following(true, EXPORT_BYTES / 4));
+}
+
+/// Bug 1100. The peer is slower than the churn, and every second new target has routes.
+#[test]
+fn new_memberships_keep_no_end_of_rib_away() {
+    let (mut bench, mut peer) = (loaded(200), Peer::new(1).with_vpn());
+    let mut vpns = Vec::from_iter(0..100);
+    for turn in 1..150 {
+        if turn % 5 == 1 && peer.holds.has_room_for_filter() {
+            vpns.push(100 + turn / 5 + turn % 2 * 1000);
+            ask(&mut peer, vpns.clone());
+        }
+        bench.decide(routes(0..100, turn));
+        bench.confirm();
+        bench.pull(&mut peer, ONE_STEP);
+        if peer.holds.has_first_table() {
+            return assert_eq!(
+                peer.routes.len(),
+                4 * vpns.iter().filter(|&&it| it < 200).count()
+            );
+        }
+    }
+    panic!("no End-of-RIB");
+}
+
+/// Bug 1102.
+#[test]
+fn a_first_table_keeps_no_filter_waiting() {
+    let (mut bench, mut peer) = (loaded(500), Peer::new(1).with_vpn());
+    for turn in 0..8 {
+        assert!(peer.holds.has_room_for_filter(), "{turn}");
+        ask(&mut peer, (0..500).chain([1000 + turn]));
+        (0..3).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    }
+    assert!(!peer.holds.has_first_table());
 }

@@ -11,6 +11,9 @@ use super::{Admitted, Asking, NON_TRANSITIVE, UpdateGroup, len_with_id};
 use crate::Path;
 use crate::family::TableFormat;
 
+/// The type code of an attribute that does not leave the AS (RFC 7311 section 3.3).
+const AIGP: u8 = 26;
+
 impl UpdateGroup {
     /// The attributes with which a path is sent, if it is. Most groups get the stored bytes.
     #[inline]
@@ -130,6 +133,7 @@ impl UpdateGroup {
             attrs.originator_id = None;
             attrs.cluster_list.clear();
             attrs.remove(&self.withheld);
+            attrs.remove(&[AIGP]);
             (attrs.extended_communities).retain(|c| c & NON_TRANSITIVE == 0);
         }
         attrs.suffice_for(self.family).then_some(())
