@@ -8,4 +8,6 @@
 
 **Fix.** While all four are taken, the ranges of former filters go ahead of the backlog, which keeps its own room.
 
+**A wrong guess** was that the unsent rest has an empty view. It has the filter that passes nothing, so the first fix sent that rest first, and passed its test but not the script.
+
 **Test.** `a_first_table_keeps_no_filter_waiting`, and `fifth_filter_waits_for_the_whole_table.py`.

@@ -123,11 +123,9 @@ impl Pull<'_> {
             .iter()
             .filter(|it| has_other_rules(&it.1))
             .map(|it| it.1.view.rules.oldest);
+        let oldest = versions.min();
         // A peer that gets round between two changes never has a range from before both.
-        if versions
-            .min()
-            .is_some_and(|it| it + 2 > lane.rules.id.oldest)
-        {
+        if oldest.is_some_and(|it| it + 2 > lane.rules.id.oldest) {
             return Awaited::Round;
         }
         let (mut awaited, mut spans) = (Awaited::Nothing, Vec::new());
@@ -156,9 +154,10 @@ impl Pull<'_> {
                 spans.extend(pages.iter().filter_map(|page| page.within(span)));
             }
         }
-        match spans.is_empty() {
-            true => awaited,
-            false => Awaited::Spans(spans),
+        match spans.len() {
+            0 => awaited,
+            len if len > LAST_PAGES && oldest.is_none() => Awaited::Round,
+            _ => Awaited::Spans(spans),
         }
     }
 

@@ -85,17 +85,16 @@ impl Pull<'_> {
         }
     }
 
-    /// Brings the ranges of former filters under the present one, if the session can name no further. `views` has the oldest last.
+    /// Brings the ranges of former filters under the present one, if the session can name no further.
+    /// The newest of the `views` go first, as their filters differ least.
     pub(super) fn leave_former_filters(&mut self, lane: &mut Lane<'_>, views: &[View]) {
         if !lane.filters.are_all_taken() {
             return;
         }
-        let filter = lane.now.filter;
-        for &view in views
-            .iter()
-            .rev()
-            .filter(|it| !it.is_empty() && it.filter != filter)
-        {
+        for &view in views {
+            if view.filter == lane.now.filter || lane.has_nothing_by(view) {
+                continue;
+            }
             let past = self.past(lane, view);
             self.advance(lane, &past, Span::ALL);
             if !self.has_room() {

@@ -505,7 +505,7 @@ impl Pull<'_> {
     pub(super) fn past(&mut self, lane: &Lane<'_>, view: View) -> Past {
         let (present, fingerprint) = (lane.rules, view.rules.fingerprint);
         let [before, after] = [view, lane.now].map(|it| lane.filters.get(it.filter));
-        let is_first = view.is_empty() || before.is_some_and(TargetFilter::is_nothing);
+        let is_first = lane.has_nothing_by(view);
         let group = if is_first {
             None
         } else if fingerprint == present.id.fingerprint {
@@ -579,6 +579,10 @@ impl Past {
 }
 
 impl Lane<'_> {
+    pub(super) fn has_nothing_by(&self, view: View) -> bool {
+        view.is_empty() || (self.filters.get(view.filter)).is_some_and(TargetFilter::is_nothing)
+    }
+
     /// The views that are not the present one, the newest first.
     fn behind(&self) -> Vec<View> {
         let mut views = Vec::from_iter(self.holds.ranges.views().filter(|&it| it != self.now));

@@ -184,6 +184,8 @@ fn new_memberships_keep_no_end_of_rib_away() {
 #[test]
 fn a_first_table_keeps_no_filter_waiting() {
     let (mut bench, mut peer) = (loaded(500), Peer::new(1).with_vpn());
+    peer.holds.await_memberships(peer.dialect.families);
+    bench.drain(&mut peer);
     for turn in 0..8 {
         assert!(peer.holds.has_room_for_filter(), "{turn}");
         ask(&mut peer, (0..500).chain([1000 + turn]));
