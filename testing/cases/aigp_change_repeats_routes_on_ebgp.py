@@ -5,10 +5,6 @@ A client announces 200 labelled loopbacks, and then changes only their AIGP five
 changes. AIGP does not leave the AS, so nothing changes for the eBGP peer. It reads at once, and gets 1,000 duplicates.
 
 Promise: G16, "A client receives no duplicate advertisement, unless it asks for a refresh".
-Cause: AIGP is taken out only as the UPDATE is written (`without_aigp`, crates/bgp/src/update/encode.rs). The encoder's
-`look_alike` (crates/rib/src/export/encoder/render.rs) compares the attributes before that.
-Fix: remove it in `UpdateGroup::rewrite`, with LOCAL_PREF. That also mends bug 1029.
-Control: CONTROL=1 changes LOCAL_PREF instead, which does not leave the AS either.
 """
 
 import time

@@ -7,11 +7,6 @@ megabytes beyond what was queued. It gets no withdrawal, and none of the small V
 
 Promises: F11, a route is sent "only if one of its memberships matches"; F13, "Memberships are processed ahead of queued
 routes"; B3.
-Cause: a session has room for four filters (`MOST_FILTERS`, crates/rib/src/export/filters.rs), and
-`Session::follow_memberships` keeps the last one until a place is free. The ranges that hold the older filters are not
-served until then: the unsent rest of a first table has the oldest view, and goes first (`Pull::send_bulk`).
-Fix: when no place is free, first bring the ranges of the oldest filter to the present one, which is only the difference.
-Control: CONTROL=1 leaves the three unused memberships out.
 """
 
 import time

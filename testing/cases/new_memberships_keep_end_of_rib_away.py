@@ -7,10 +7,6 @@ MARKER=refresh shows the same of the EoRR after a ROUTE-REFRESH.
 
 Promise: G15, "End-of-RIB and EoRR always follow the complete table, even if the client stays slower than the churn".
 Its one exception is for changes of export policy.
-Cause: `Pull::awaited` (crates/rib/src/export/end_marker.rs) takes every range for unsent whose filter is not the present
-one. A range gets the new filter only with its backlog, so the marker needs a whole round without a change of memberships.
-Fix: wait only for the filter that held when the peer's memberships were complete, or when the refresh began.
-Control: CONTROL=1 adds no membership.
 """
 
 import itertools
