@@ -5,6 +5,8 @@ A client announces 200 labelled loopbacks, and then changes only their AIGP five
 changes. AIGP does not leave the AS, so nothing changes for the eBGP peer. It reads at once, and gets 1,000 duplicates.
 
 Promise: G16, "A client receives no duplicate advertisement, unless it asks for a refresh".
+
+CONTROL=1 changes LOCAL_PREF instead, which does not leave the AS either.
 """
 
 import time

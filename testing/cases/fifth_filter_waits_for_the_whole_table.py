@@ -7,6 +7,8 @@ megabytes beyond what was queued. It gets no withdrawal, and none of the small V
 
 Promises: F11, a route is sent "only if one of its memberships matches"; F13, "Memberships are processed ahead of queued
 routes"; B3.
+
+CONTROL=1 leaves the three unused memberships out.
 """
 
 import time

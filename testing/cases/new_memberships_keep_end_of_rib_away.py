@@ -7,6 +7,8 @@ MARKER=refresh shows the same of the EoRR after a ROUTE-REFRESH.
 
 Promise: G15, "End-of-RIB and EoRR always follow the complete table, even if the client stays slower than the churn".
 Its one exception is for changes of export policy.
+
+CONTROL=1 adds no membership.
 """
 
 import itertools
