@@ -126,6 +126,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How are flaps and each peer's routes counted across nodes? | [watching-peers](watching-peers.md) |
 | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
 | What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md) |
+| When may End-of-RIB be sent? | [end-of-rib-waits](end-of-rib-waits.md) |
 | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
 | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
 | How does a BMP collector see one router, and stay right? | [bmp](bmp.md) |

@@ -7,12 +7,6 @@ lose all 100 routes 2 s into a Restart Time of 120. Two Stratus clusters that ca
 
 Promise: H2 (with the N bit on both sides, only a Hard Reset withdraws the routes).
 
-Cause (read): crates/node/src/sessions/session/transport.rs judges a NOTIFICATION as its bytes arrive. Nothing is agreed yet,
-so `has_n_bit` is false and it records `PeerNotified`. The parser then rightly begins a restart, and `handle_end_of_input`
-closes that for "a NOTIFICATION". Bug 925 is in `inherit`, which succeeds here.
-
-Fix: record whether the NOTIFICATION was graceful, and look at the N bit when acting on it.
-
 CONTROL=1: the Cease comes half a second later.
 """
 

@@ -7,11 +7,6 @@ timer is left, and with the N bit the Restart Time follows that.
 
 Promises: H11 (a dead peer is found after its detection time) and H15 (with the C bit its routes are withdrawn).
 
-Cause (read): BFD lives in the old session. `Session::inherit` takes only the routes, so `run_bfd` in
-crates/node/src/sessions/session/liveness.rs starts afresh in Down, and takes silence for a peer that has no BFD.
-
-Fix: let the new session inherit the old one's `Liveness` and its journalled `BfdUp`.
-
 CONTROL=1: the router dies a second later.
 """
 

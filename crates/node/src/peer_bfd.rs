@@ -44,19 +44,19 @@ impl BfdPacket {
 pub(crate) struct Scope {
     pub(crate) is_ipv6: bool,
     /// Only from the segment on, so that no fault of a gateway counts.
-    pub(crate) is_on_link: bool,
+    pub(crate) skips_gateway: bool,
 }
 
 impl Scope {
     pub(crate) fn all() -> [Scope; 4] {
         std::array::from_fn(|n| Scope {
             is_ipv6: n % 2 == 1,
-            is_on_link: n >= 2,
+            skips_gateway: n >= 2,
         })
     }
 
     pub(crate) fn index(self) -> usize {
-        usize::from(self.is_ipv6) + 2 * usize::from(self.is_on_link)
+        usize::from(self.is_ipv6) + 2 * usize::from(self.skips_gateway)
     }
 }
 

@@ -37,16 +37,16 @@ pub(crate) enum Table {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outage {
     pub(crate) peers: BTreeSet<IpAddr>,
-    /// Those that had routes.
+    /// Those that had routes, and have yet to send them again.
     pub(crate) sources: BTreeSet<IpAddr>,
     /// For how long any of them keeps our routes.
     pub(crate) kept_for: Duration,
     /// The time since the last of those sessions ended.
     pub(crate) age: Duration,
-    /// One of them has connected again.
-    pub(crate) is_over: bool,
-    /// The running restart waits for its sources.
-    pub(crate) is_awaited: bool,
+    /// Those that are connected again, and for how long.
+    pub(crate) returned: BTreeMap<IpAddr, Duration>,
+    /// The sources whose tables this node's answer to the running restart covers.
+    pub(crate) whole: BTreeSet<IpAddr>,
 }
 
 /// What a node tells another of the missing sources, when either enters service (I16).

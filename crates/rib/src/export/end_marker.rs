@@ -54,16 +54,26 @@ impl Lane<'_> {
 }
 
 impl Pull<'_> {
-    /// No refresh begins before End-of-RIB (RFC 7313 section 4), or inside another.
+    /// No BoRR comes before End-of-RIB (RFC 7313 section 4), and no refresh begins inside another.
+    /// While End-of-RIB waits for the end of our restart, the routes are sent again without markers.
     pub(super) fn begin_refresh(&mut self, lane: &mut Lane<'_>) {
         let holds = &mut *lane.holds;
-        if holds.wants_refresh && holds.owed == Owed::Nothing {
-            (holds.wants_refresh, holds.owed) = (false, Owed::EndOfRefresh);
+        let is_free = || {
+            holds.owed == Owed::Nothing
+                || holds.postponed == Postponed::UntilRestarted
+                    && !holds.ranges.views().any(|it| it.is_stale)
+        };
+        if holds.wants_refresh && is_free() {
+            holds.wants_refresh = false;
             holds.ranges.update(|view| View {
                 is_stale: !view.is_empty(),
                 ..view
             });
-            self.send_refresh(RefreshKind::Begin, &lane.rules.group);
+            self.tally.has_stepped = true;
+            if holds.owed == Owed::Nothing {
+                holds.owed = Owed::EndOfRefresh;
+                self.send_refresh(RefreshKind::Begin, &lane.rules.group);
+            }
         }
     }
 

@@ -15,6 +15,8 @@ const FORGET_AFTER_TICKS: u32 = (10_000 / TICK.as_millis()) as u32;
 pub(crate) struct KnownPeers {
     pub(super) all: BTreeSet<IpAddr>,
     has_changed: bool,
+    /// False in the first start of a cluster, before which no peer can have kept any route.
+    pub(super) has_served: bool,
     /// Those that have no routes now, and for how many ticks that has been so outside a restart.
     absent: BTreeMap<IpAddr, u32>,
     /// The list with which this node entered the generation, and the others', until no restart is running.
@@ -35,6 +37,7 @@ impl KnownPeers {
     }
 
     fn add(&mut self, peers: Vec<IpAddr>) {
+        self.has_served |= !peers.is_empty();
         let had = self.all.len();
         let new = peers.into_iter().filter(|&it| self.all.insert(it));
         self.absent.extend(new.map(|it| (it, 0)));
@@ -65,6 +68,7 @@ impl KnownPeers {
         // A node that knows nobody may have come with an empty disk.
         self.own_list = Some(self.all.clone()).filter(|it| !it.is_empty());
         self.other_lists.clear();
+        self.has_served |= !self.all.is_empty();
     }
 
     /// The peers of one slot that have routes have changed.
@@ -79,6 +83,7 @@ impl KnownPeers {
     /// Call it at each tick at which a peer's absence says something about that peer.
     pub(super) fn forget_absent(&mut self, is_cut_off: impl Fn(IpAddr) -> bool) {
         (self.own_list, self.other_lists) = Default::default();
+        self.has_served = true;
         let is_due = |&peer: &IpAddr, ticks: &mut u32| {
             *ticks += 1;
             *ticks >= FORGET_AFTER_TICKS && !is_cut_off(peer)

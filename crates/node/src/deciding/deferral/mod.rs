@@ -45,6 +45,7 @@ pub(crate) struct Deferral {
 
 struct Wait {
     number: u32,
+    is_partial: bool,
     /// The least that an awaited peer must have sent.
     needed: Table,
     /// Since when the time of every input has been up.
@@ -73,7 +74,9 @@ impl Deferral {
             ..Missing::default()
         };
         if view.is_restarting() {
-            missing.known.extend(&self.known.all);
+            missing
+                .known
+                .extend(self.known.all.iter().filter(|_| self.known.has_served));
             missing.own_list = self.known.own_list.clone();
             missing.waited = (self.waited(view, now)).map(|it| (view.map.restart.number, it));
         }
@@ -160,12 +163,7 @@ impl Deferral {
 
     fn short_of(&self, needed: Table, view: &View) -> impl Iterator<Item = IpAddr> {
         let restart = &view.map.restart;
-        let sent = |peer: IpAddr| {
-            let senders =
-                (self.slots.get(&slot_of(peer))).filter(|it| it.restart == restart.number);
-            senders?.done.get(&peer).copied()
-        };
-        let known = (!restart.is_partial).then_some(&self.known.all);
+        let known = (!restart.is_partial && self.known.has_served).then_some(&self.known.all);
         let sources = known.into_iter().flatten().chain(self.outages.awaited());
         (view
             .is_restarting()
@@ -173,7 +171,9 @@ impl Deferral {
             .into_iter()
             .flatten()
             .copied())
-        .filter(move |&it| sent(it) < Some(needed) && view.config.peer(it).is_some())
+        .filter(move |&it| {
+            sent_by(it, &self.slots, view) < Some(needed) && view.config.peer(it).is_some()
+        })
     }
 
     pub(super) fn tick(
@@ -186,7 +186,21 @@ impl Deferral {
         let ended = (self.wait).take_if(|it| !restart.is_running() || it.number != restart.number);
         let has_answered = (self.wait.as_ref())
             .is_some_and(|it| it.needed == Table::Whole && it.stage == Stage::Committing(0));
-        self.outages.tick(view, has_answered);
+        self.outages.tick(view);
+        // Another node may have begun the next partial restart already. Only one of the whole cluster cuts a restart short.
+        if let Some(wait) = ended
+            .as_ref()
+            .filter(|_| !restart.is_running() || restart.is_partial)
+        {
+            self.outages
+                .release(first_limit(view) * wait.is_partial.into());
+        }
+        if restart.is_running() && !has_answered {
+            (self.outages).note_whole(|it| {
+                sent_by(it, &self.slots, view) == Some(Table::Whole)
+                    || view.config.peer(it).is_none()
+            });
+        }
         // A node that is out of service hears of no peer, and a silent cluster's peers are with another.
         if (!restart.is_running() || restart.is_partial)
             && view.tenure().is_some()
@@ -229,22 +243,27 @@ impl Deferral {
         if self.waited(view, now).is_none() && self.slots.values().any(is_reached) {
             self.timer = Some((restart.number, Duration::ZERO, now));
         }
-        let waited = self.waited(view, now).unwrap_or_default();
+        let waited = match restart.is_partial {
+            true => self.outages.longest_wait(),
+            false => self.waited(view, now).unwrap_or_default(),
+        };
         let longest = Duration::from_secs(view.config.restart.deferral_time.into());
-        // An absent peer must leave time for those that send their routes only after our End-of-RIB.
         let (needed, limit) = match restart.stage {
             RestartStage::AwaitingRestartingPeers => (Table::Whole, longest),
-            _ => (Table::Paused, longest * 5 / 6),
+            _ => (Table::Paused, first_limit(view)),
         };
         let is_overdue = waited >= longest && !decider.shards.awaits_roas();
         self.warn_of_awaited(view, is_overdue);
         let awaits_peers = waited < limit && self.short_of(needed, view).next().is_some();
         let awaits_costs = self
             .producers()
+            // One that is restarting too ends its table only after we have ended ours.
+            .filter(|it| it.is_whole || needed == Table::Whole)
             .any(|it| decider.shards.lacks_costs_of(it.session));
         let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,
+            is_partial: restart.is_partial,
             needed,
             overdue_since: None,
             stage: Stage::Receiving,
@@ -254,8 +273,7 @@ impl Deferral {
             wait.stage = Stage::Receiving;
         }
         let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
-        let on_demand =
-            on_demand.filter(|_| has_all && waited < limit && !self.known.all.is_empty());
+        let on_demand = on_demand.filter(|_| has_all && waited < limit && self.known.has_served);
         let is_quiet = wait.is_quiet(on_demand, now);
         wait.advance(has_all && is_quiet, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
@@ -291,6 +309,16 @@ impl Deferral {
             ),
         }
     }
+}
+
+/// An absent peer must leave time for those that send their routes only after our End-of-RIB.
+fn first_limit(view: &View) -> Duration {
+    Duration::from_secs(view.config.restart.deferral_time.into()) * 5 / 6
+}
+
+fn sent_by(peer: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Option<Table> {
+    let senders = (slots.get(&slot_of(peer))).filter(|it| it.restart == view.map.restart.number);
+    senders?.done.get(&peer).copied()
 }
 
 impl Wait {

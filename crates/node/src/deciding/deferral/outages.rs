@@ -34,8 +34,7 @@ impl Outage {
         self.sources.extend(other.sources);
         self.kept_for = self.kept_for.max(other.kept_for);
         self.age = self.age.min(other.age);
-        self.is_over |= other.is_over;
-        self.is_awaited |= other.is_awaited;
+        self.returned.extend(other.returned);
         self
     }
 
@@ -57,6 +56,7 @@ impl Outages {
             let stale_times = Family::ALL.into_iter().map(|family| it.stale_time(family));
             u32::from(it.restart_time) + stale_times.fold(0, u32::max)
         });
+        (self.all.iter_mut()).for_each(|it| _ = it.returned.remove(&peer));
         let first = self.all.partition_point(|it| it.age > silence);
         let overlapping = self.all.drain(first..).reduce(Outage::with);
         let mut outage = overlapping.unwrap_or_default();
@@ -68,13 +68,20 @@ impl Outages {
         if self.all.len() > MOST_OUTAGES
             || self.all.iter().map(|it| it.peers.len()).sum::<usize>() > MOST_PEERS
         {
-            self.all.remove(0);
+            let at = self
+                .all
+                .iter()
+                .position(|it| !it.matters())
+                .filter(|&at| at + 1 < self.all.len());
+            self.all.remove(at.unwrap_or(0));
         }
         self.has_changed = true;
     }
 
     pub(super) fn handle_return(&mut self, peer: IpAddr) {
-        (self.all.iter_mut()).for_each(|it| it.is_over |= it.peers.contains(&peer));
+        for outage in self.all.iter_mut().filter(|it| it.peers.contains(&peer)) {
+            outage.returned.entry(peer).or_default();
+        }
     }
 
     /// Adds those that another node knows.
@@ -97,27 +104,55 @@ impl Outages {
 
     /// The sources of the outages from which some peer has returned.
     pub(super) fn awaited(&self) -> impl Iterator<Item = &IpAddr> {
-        let over = self.all.iter().filter(|it| it.is_over && it.matters());
+        let over = self
+            .all
+            .iter()
+            .filter(|it| !it.returned.is_empty() && it.matters());
         over.flat_map(|it| &it.sources)
     }
 
-    /// An outage is dropped when the restart that waits for it ends. One that this node has `answered` waits for no more.
-    pub(super) fn tick(&mut self, view: &View, has_answered: bool) {
-        let restart = &view.map.restart;
+    /// For how long the first peer to return has waited.
+    pub(super) fn longest_wait(&self) -> Duration {
+        let waits = (self.all.iter().filter(|it| it.matters())).flat_map(|it| it.returned.values());
+        waits.copied().max().unwrap_or_default()
+    }
+
+    pub(super) fn note_whole(&mut self, is_whole: impl Fn(IpAddr) -> bool) {
+        for outage in &mut self.all {
+            outage.whole = outage
+                .sources
+                .iter()
+                .copied()
+                .filter(|&it| is_whole(it))
+                .collect();
+        }
+    }
+
+    /// A restart has ended. While sources are missing, it releases only the peers that have waited for `least`.
+    pub(super) fn release(&mut self, least: Duration) {
+        self.all.retain_mut(|it| {
+            it.sources = &it.sources - &std::mem::take(&mut it.whole);
+            for (peer, _) in it.returned.extract_if(.., |_, waited| *waited >= least) {
+                it.peers.remove(&peer);
+                it.sources.remove(&peer);
+            }
+            // A source with a longer hold time may yet join those that are still away.
+            if it.sources.is_empty() {
+                it.peers.retain(|peer| it.returned.remove(peer).is_none());
+            }
+            !it.peers.is_empty()
+        });
+        self.has_changed = true;
+    }
+
+    pub(super) fn tick(&mut self, view: &View) {
         let longest = Duration::from_secs(view.config.restart.deferral_time.into());
         let had = self.all.len();
         self.all.retain_mut(|it| {
             it.age += TICK;
-            it.is_awaited |= restart.is_running() && it.is_over && it.matters() && !has_answered;
-            let most = if it.is_over && !it.matters() {
-                longest
-            } else {
-                it.kept_for + longest
-            };
-            match it.is_awaited {
-                true => restart.is_running(),
-                false => it.age < most && !longest.is_zero(),
-            }
+            it.returned.values_mut().for_each(|waited| *waited += TICK);
+            let is_awaited = it.matters() && !it.returned.is_empty();
+            !longest.is_zero() && (is_awaited || it.age < it.kept_for + longest)
         });
         self.has_changed |= self.all.len() < had;
     }

@@ -245,3 +245,30 @@ fn a_peer_that_most_lists_lack_is_not_awaited_but_a_lost_list_says_nothing() {
         assert_eq!(node.is_restarting_after(1), is_awaited);
     }
 }
+
+/// Bug 1154.
+#[test]
+fn each_client_waits_for_the_whole_time_from_its_own_return() {
+    for away_s in [170, 200] {
+        let (mut node, bystander) = (Node::new(), [10, 0, 0, 9].into());
+        for peer in [PEER, CLIENT, bystander] {
+            node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
+        }
+        node.connect(bystander, None);
+        node.is_restarting_after(away_s);
+        node.connect(CLIENT, None);
+        for (seconds, waits) in [(179, true), (2, false)] {
+            assert_eq!(node.is_restarting_after(seconds), waits);
+            let cut_off = node.deferral.outages.poll_cut_off().unwrap();
+            assert!(cut_off.contains(&CLIENT) == waits && !cut_off.contains(&bystander));
+        }
+    }
+}
+
+#[test]
+fn the_first_start_of_a_cluster_waits_for_nobody() {
+    let mut node = Node::new().restarted();
+    node.deferral.known = KnownPeers::default();
+    node.deferral.known.follow(&BTreeSet::new(), &[PEER].into());
+    assert!(!node.is_restarting_after(1));
+}

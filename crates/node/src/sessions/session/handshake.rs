@@ -234,7 +234,7 @@ impl Handshakes {
         &mut self,
         batch: &mut Batch,
         view: &View,
-        is_restarting_for: impl Fn(IpAddr) -> bool,
+        is_restarting: bool,
         mut admit: impl FnMut(&tcp::Opened) -> bool,
         rng: &mut StdRng,
         now: Instant,
@@ -246,10 +246,7 @@ impl Handshakes {
             }
             let origin = match handshake.tcp.poll_event() {
                 None => return now < handshake.started + CONNECT_RETRY,
-                Some(Event::Opened(tcp)) => {
-                    let is_restarting = is_restarting_for(tcp.remote.ip());
-                    origin(tcp, handshake.dialed, is_restarting, view)
-                }
+                Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, is_restarting, view),
                 Some(_) => None,
             };
             let spent = self.spent[0].len();

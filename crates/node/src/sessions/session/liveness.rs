@@ -91,11 +91,21 @@ impl Liveness {
         })
     }
 
-    fn send(&mut self, peer: std::net::IpAddr, out: &mut Vec<Outbound>, now: Instant) {
+    fn send(
+        &mut self,
+        peer: std::net::IpAddr,
+        is_wanted: bool,
+        out: &mut Vec<Outbound>,
+        now: Instant,
+    ) {
         self.silent_until.take_if(|it| *it <= now);
         while self.silent_until.is_none()
             && let Some(packet) = self.machine.poll_packet(now)
         {
+            // BIRD 2.0.12 would end the BGP session for Down, and for AdminDown too.
+            if !is_wanted && packet.state != State::Up {
+                continue;
+            }
             // A standby may send it late, which only a packet without news can bear.
             let is_routine = packet.state == State::Up && !packet.is_final;
             let standby = (is_routine && self.turn % 2 == 1).then_some(self.turn / 2);
@@ -121,23 +131,30 @@ impl Liveness {
 /// The answer to a peer whose BFD is up with no session of ours. That would expire, and end the peer's next BGP session.
 ///
 /// It keeps the peer up and gives it our present discriminator, which may change at any time (RFC 5880 section 6.3).
-/// Nothing is believed until the peer repeats that. Without `settings` it says AdminDown (RFC 5882 section 3.2).
+/// Nothing is believed until the peer repeats that. A peer without `settings` gets AdminDown
+/// (RFC 5882 section 3.2), but only while it has no connection to lose by that.
 pub(crate) fn answer_left_up(
     arrived: BfdPacket,
     settings: Option<config::Bfd>,
+    is_connected: bool,
     key: u64,
     now: Instant,
 ) -> Option<Outbound> {
     let theirs = Packet::parse(&arrived.bytes)?;
-    let timers = settings.map_or(
-        bfd::Timers::symmetric(theirs.desired_min_tx, theirs.multiplier),
-        timers,
-    );
-    let mut machine = bfd::Session::named(timers, peer_bfd::discriminator(key, arrived.peer));
+    let timers = settings.map_or(bfd::Timers::symmetric(Duration::from_secs(1), 10), timers);
+    let discriminator = peer_bfd::discriminator(key, arrived.peer);
+    let mut machine = bfd::Session::named(timers, discriminator);
     machine.resume(theirs, now);
-    let bytes = match settings {
-        Some(_) => machine.poll_packet(now)?.encode(),
-        None => machine.shut_down().encode(),
+    machine.handle_packet(
+        Packet {
+            your_discriminator: discriminator,
+            ..theirs
+        },
+        now,
+    );
+    let bytes = match settings.is_some() || is_connected {
+        true => machine.poll_packet(now)?.encode(),
+        false => machine.shut_down().encode(),
     };
     Some(Outbound::Bfd(BfdPacket { bytes, ..arrived }, None))
 }
@@ -225,7 +242,7 @@ impl Session {
             self.note_silence(now - heard, now);
         }
         self.follow_bfd(out, now);
-        is_overdue && wanted.is_some()
+        is_overdue
     }
 
     pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, out: &mut Vec<Outbound>, now: Instant) {
@@ -253,8 +270,6 @@ impl Session {
         now: Instant,
     ) {
         if self.address().is_ipv6() == listening.scope.is_ipv6
-            // Our Down would end the session at the peer.
-&& self.peer.as_ref().is_some_and(|it| it.group.bfd.is_some())
             && let Some(bfd) = &mut self.bfd
             && let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
             // Nobody is asked until a packet is overdue, so the first intervals cannot be vouched for.
@@ -289,7 +304,8 @@ impl Session {
             let last = before.and_then(|it| Packet::parse(&it.theirs.bytes));
             bfd.failure = Some(last.is_some_and(|it| it.is_independent));
         }
-        bfd.send(peer, out, now);
+        let is_wanted = self.peer.as_ref().is_some_and(|it| it.group.bfd.is_some());
+        bfd.send(peer, is_wanted, out, now);
         // What has been acknowledged is parsed first (P2).
         let must_wait = self.fsm.is_held || self.fsm.has_unparsed_input(&self.replica);
         if let Some(is_independent) = bfd.failure.take_if(|_| !must_wait || up.is_some())

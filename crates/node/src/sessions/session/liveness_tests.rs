@@ -182,13 +182,28 @@ fn a_failure_keeps_the_routes_only_of_a_graceful_peer_whose_bfd_dies_with_its_co
 
 /// Bug 942.
 #[test]
-fn once_bfd_is_switched_off_the_router_is_not_told_of_its_silence_either() {
+fn once_bfd_is_switched_off_the_router_is_not_told_down_for_its_silence() {
     let mut ends = Ends::up("bfd.enabled = true", false, false);
     ends.config = config("bfd.enabled = false");
     let mut ends = ends.moved(|_| {});
     ends.is_heard = false;
+    let (since, mut out) = (ends.now, Vec::new());
+    ends.run(SECOND);
+    let (scope, until) = (crate::peer_bfd::Scope::all()[0], ends.now);
+    (ends.owner).handle_listening(
+        Listening {
+            scope,
+            since,
+            until,
+        },
+        &mut out,
+        until,
+    );
+    assert!(out.is_empty());
+    // Bug 1152.
+    ends.config = config("bfd.enabled = true");
     ends.listen_for(SECOND);
-    assert_eq!(ends.owner.bfd_info().unwrap().state, "up");
+    assert!(ends.owner.fsm.established().is_some());
 }
 
 /// Bug 943.

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bgp::Family::RtConstrain;
-use cluster::LogIndex;
+use bmp::Ending;
+use cluster::{LogIndex, Restart};
 
 use super::Session;
 use crate::clock::Tick;
@@ -32,7 +33,7 @@ pub(super) struct TableWatch {
     /// How much of its input had been parsed at the last look, and received when the quiet time was over.
     parsed: u64,
     quiet_at: Option<u64>,
-    is_whole: bool,
+    sent: Option<Table>,
     /// Since when the peer was last silent for too long, and when that was last seen.
     silence: Option<(Instant, Instant)>,
 }
@@ -45,8 +46,9 @@ impl super::Replica {
 }
 
 impl Session {
-    /// Call it at each tick of the restart with this `number`. All that it vouches for has been fed.
-    pub(crate) fn sent_table(&mut self, number: u32, now: Instant) -> Option<Table> {
+    /// Call it at each tick of the restart. All that it vouches for has been fed.
+    pub(crate) fn sent_table(&mut self, restart: &Restart, now: Instant) -> Option<Table> {
+        let number = restart.number;
         let agreed = (self.fsm.established()).filter(|_| !self.fsm.has_put_off_end())?;
         let has_ended_all =
             (agreed.dialect.families.iter()).all(|it| self.replica.staleness.whole.contains(it));
@@ -62,11 +64,19 @@ impl Session {
         }
         let is_quiet = self.has_stopped_growing(now);
         self.has_answered(number).then_some(())?;
-        self.table.is_whole |= has_ended_all || is_quiet && graceful_restart.is_none();
-        match self.table.is_whole {
-            true => Some(Table::Whole),
-            false => (is_quiet && graceful_restart?.restarting).then_some(Table::Paused),
-        }
+        self.table.sent = match graceful_restart {
+            _ if has_ended_all || self.table.sent == Some(Table::Whole) => Some(Table::Whole),
+            None => is_quiet.then_some(Table::Whole),
+            // Another cluster that was cut off from us waits as we do, and sets no Restart State either.
+            Some(it) => {
+                (is_quiet && (it.restarting || restart.is_partial)).then_some(Table::Paused)
+            }
+        };
+        self.table.sent
+    }
+
+    pub(crate) fn has_paused_table(&self) -> bool {
+        self.table.sent == Some(Table::Paused)
     }
 
     fn has_stopped_growing(&mut self, now: Instant) -> bool {
@@ -101,6 +111,24 @@ impl Session {
     pub(super) fn note_silence(&mut self, time: Duration, now: Instant) {
         let time = self.silence(now).unwrap_or_default().max(time);
         self.table.silence = Some((now.checked_sub(time).unwrap_or(now), now));
+    }
+
+    /// A peer that is still heard may no longer hear us. If its BFD finds that, it may close without naming a cause.
+    pub(super) fn note_ending(&mut self, ending: &Ending, now: Instant) {
+        let has_bfd = self.replica.bfd.is_some();
+        let may_be_deaf = match ending {
+            Ending::PeerClosed => has_bfd,
+            Ending::Received(message) => match message[bgp::HEADER_LEN..] {
+                // Hold Timer Expired, the Cease "BFD is down", and a Cease without a subcode.
+                [4, ..] | [6, 10, ..] => true,
+                [6, 0, ..] => has_bfd,
+                _ => false,
+            },
+            _ => false,
+        };
+        if may_be_deaf {
+            self.note_silence(self.replica.bfd_patience().unwrap_or_default(), now);
+        }
     }
 
     /// How long ago the silence began that would explain an end of the session now, if there was one.

@@ -25,7 +25,7 @@ fn whole_after(mut pair: Pair, number_at: fn(u32) -> u32) -> Option<Duration> {
         let previous = now - TICK;
         pair.owner.handle_tick(Tick { previous, now });
         pair.receive(Vec::new());
-        pair.owner.sent_table(1, now) == Some(Table::Whole)
+        pair.owner.sent_table(&Default::default(), now) == Some(Table::Whole)
     };
     (1..200).find(is_whole).map(|ticks| TICK * ticks)
 }

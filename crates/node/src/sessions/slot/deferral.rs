@@ -160,7 +160,7 @@ impl Slots {
                 owner.sessions.wake_all();
             }
             for session in owner.sessions.awake_mut().filter(|_| view.is_restarting()) {
-                if let Some(table) = session.sent_table(senders.restart, now) {
+                if let Some(table) = session.sent_table(&view.map.restart, now) {
                     senders.done.insert(session.address(), table);
                 }
                 senders.is_reached |= session.has_answered(senders.restart);

@@ -14,12 +14,6 @@ use crate::sessions::session::{Session, answer_left_up};
 const LEFT_UP_TIME: Duration = Duration::from_secs(5);
 const MOST_LEFT_UP: usize = 1 << 14;
 
-/// Whether the peer's packets reach us whatever becomes of the gateways.
-fn is_on_link(config: &config::Config, peer: IpAddr) -> bool {
-    config.steering.on_link.iter().any(|it| it.contains(&peer))
-        && !config.nodes.iter().any(|it| it.gateways.contains(&peer))
-}
-
 impl Slots {
     pub(super) fn run_bfd(&mut self, now: Instant) {
         self.overdue_bfd.clear();
@@ -33,12 +27,12 @@ impl Slots {
             if session.run_bfd(key, &mut self.output.packets, now) {
                 let peer = session.address();
                 // A gateway excuses no longer a silence than the peer would bear from us.
-                let is_on_link = is_on_link(&self.view.config, peer) || session.is_long_silent(now);
+                let skips_gateway = session.is_long_silent(now);
                 self.overdue_bfd.push((
                     peer,
                     Scope {
                         is_ipv6: peer.is_ipv6(),
-                        is_on_link,
+                        skips_gateway,
                     },
                 ));
             }
@@ -66,9 +60,16 @@ impl Slots {
             self.with_bfd(peer, |it, out| it.handle_bfd(arrived, out, now));
         } else if packet.state == bfd::State::Up {
             let settings = self.view.config.peer(peer).and_then(|it| it.group.bfd);
+            let is_connected = has(|it| it.fsm.peering().is_some());
             // Until the peer connects, its BFD may be all that tells it of the end of its last session.
-            if settings.is_none() || has(|it| it.fsm.peering().is_some()) {
-                (self.output.packets).extend(answer_left_up(arrived, settings, key, now));
+            if settings.is_none() || is_connected {
+                (self.output.packets).extend(answer_left_up(
+                    arrived,
+                    settings,
+                    is_connected,
+                    key,
+                    now,
+                ));
             } else if self.bfd_left_up.len() < MOST_LEFT_UP {
                 self.bfd_left_up.insert(peer, (arrived, now));
             }
@@ -82,6 +83,7 @@ impl Slots {
             (self.output.packets).extend(answer_left_up(
                 last,
                 settings,
+                true,
                 self.view.map.bfd_key,
                 now,
             ));

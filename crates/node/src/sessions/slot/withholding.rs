@@ -26,21 +26,15 @@ impl Withholding {
         view.is_restarting() && !view.map.restart.is_partial || self.outage.is_some()
     }
 
-    /// The bit tells the peer not to wait for our End-of-RIB, as that may wait for the peer's.
-    pub(super) fn sets_restart_state(&self, view: &View, peer: IpAddr) -> bool {
-        self.concerns_all(view) || self.cut_off.contains(&peer)
-    }
-
     #[inline]
     pub(super) fn of(&self, view: &View, session: &Session, is_just_lost: bool) -> Withheld {
         let theirs = (session.fsm.established()).and_then(|it| it.graceful_restart.as_ref());
         let Some(theirs) = theirs.filter(|_| session.is_deferrable()) else {
             return Withheld::Nothing;
         };
-        // That explains its silence, and it may use no route before our End-of-RIB.
-        let has_rebooted = theirs.restarting && theirs.forwarding.is_empty();
         let was_cut_off = is_just_lost || self.cut_off.contains(&session.address());
-        if !self.concerns_all(view) && (!was_cut_off || has_rebooted) {
+        // A restart of its own explains its silence, and it may use no route before our End-of-RIB.
+        if !self.concerns_all(view) && (!was_cut_off || theirs.restarting) {
             return Withheld::Nothing;
         }
         let stage = match self.outage {
@@ -48,7 +42,7 @@ impl Withholding {
             None if view.is_restarting() => view.map.restart.stage,
             None => RestartStage::AwaitingTables,
         };
-        match (stage, theirs.restarting) {
+        match (stage, theirs.restarting || session.has_paused_table()) {
             (RestartStage::DeferringRoutes, false) => Withheld::Routes,
             (RestartStage::AwaitingRestartingPeers, true) => Withheld::Nothing,
             _ => Withheld::EndOfRib,

@@ -79,7 +79,7 @@ impl Gate {
         let may_be_left_up = || {
             packet.state == bfd::State::Up
                 && (is_connected || self.unconnected < MOST_UNCONNECTED_PER_TICK)
-                && (view.config.peer(peer)).is_some_and(|it| is_ours || it.group.bfd.is_some())
+                && view.config.peer(peer).is_some()
         };
         let is_valid = is_near
             && view.config.router.addresses.contains(&udp.dst)

@@ -215,7 +215,7 @@ impl Steering {
         self.bfd.gate.tick();
         for scope in Scope::all() {
             self.bfd.self_tests[scope.index()].passes_router |=
-                !scope.is_on_link && self.prober.router_works[usize::from(scope.is_ipv6)];
+                !scope.skips_gateway && self.prober.router_works[usize::from(scope.is_ipv6)];
             self.run_self_test(scope, bus, now);
         }
     }

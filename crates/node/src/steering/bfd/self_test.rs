@@ -155,7 +155,9 @@ impl SelfTest {
         let is_first = (self.lost_at.replace(now)).is_none_or(|at| now >= at + BETWEEN_EXCUSES);
         let successor = self.next_sender.filter(|_| of_node > 0);
         self.sender = successor.or(self.sender);
-        self.must_excuse = is_first && successor.is_some() && of_router == 0;
+        // The loss of many may be a cut of the segment, which a node on our side of it would not show.
+        self.must_excuse =
+            is_first && successor.is_some() && of_router == 0 && of_node < PROBES / 2;
         if !self.must_excuse
             && (self.void_until.replace(now + AFTER_LOSS)).is_none_or(|at| now >= at + LOG_PERIOD)
         {

@@ -322,3 +322,15 @@ fn a_route_that_policy_marks_as_stale_loses_to_a_live_one() {
     owner.settle();
     assert_eq!(owner.best(to).unwrap().0, live.address);
 }
+
+/// Bug 1103.
+#[test]
+fn the_stale_mark_outlasts_a_filter_that_discards_communities() {
+    let keys = "graceful_restart = true\nlong_lived_stale_time = 9\nattributes.discard = [8]";
+    let ((mut owner, from), to) = (with_group(keys, ""), prefix("20.0.0.0/24"));
+    let mut attrs = through(&[64500]);
+    attrs.mark_stale();
+    owner.send(&from, to, Some(&attrs));
+    owner.settle();
+    assert!(owner.best(to).unwrap().1.is_stale());
+}
