@@ -27,6 +27,7 @@ A trace showed it arrive after 4 ms and be ignored, while the channel held up to
 
 **The fix.** An early end counts during any read. Reads can now last long, so the routes that it overtakes no longer void the barrier. They count as cut off, which leads to an ACK pause if peers keep it up.
 
-**The test.** `bug_243_an_end_that_overtakes_a_background_read_counts_too`.
+**The test.** `bug_243_an_end_that_overtakes_a_background_read_counts_too`. With the case's margin cut to zero, dead paths went out in 5 of 20 drains before the fix, and in none of 20 after it.
+With its usual margin and eight busy loops on its four cores, that was 1 of 17, and none of 16.
 
 **Wrong guesses.** That the session's slot moved between its end and the news of it.
