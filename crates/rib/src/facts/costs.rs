@@ -108,14 +108,11 @@ impl Reach<'_> {
             Reach::NoRoute => 0,
             Reach::Route(length, ..) => length,
         };
-        // No packet follows the routes of these families, and BGP-LS must not depend on itself.
+        // No packet follows the routes of these families.
         let is_signalling = family.is_flowspec()
             || matches!(
                 family,
-                Family::LinkState
-                    | Family::RtConstrain
-                    | Family::Ipv4SrPolicy
-                    | Family::Ipv6SrPolicy
+                Family::RtConstrain | Family::Ipv4SrPolicy | Family::Ipv6SrPolicy
             );
         !is_signalling && (config.shortest_igp_route(next_hop)).is_some_and(|least| length < least)
     }
@@ -126,6 +123,21 @@ impl Facts {
         match self.page(number) {
             Some(Page::Costs(CostPage(rows))) => rows,
             _ => &[],
+        }
+    }
+
+    /// Those by which a family's next hops are priced. The choice among BGP-LS paths must not depend on
+    /// the costs that it yields, so these know no IGP.
+    #[inline]
+    pub(crate) fn for_family(&self, family: Family) -> &Facts {
+        static NONE: Facts = Facts {
+            version: ids::LogIndex(0),
+            pages: Vec::new(),
+        };
+        if family == Family::LinkState {
+            &NONE
+        } else {
+            self
         }
     }
 

@@ -124,9 +124,13 @@ impl Ranker {
 
     /// Says which facts the next route goes by.
     #[inline]
-    pub(super) fn go_by(&mut self, facts: &Arc<Facts>) {
-        if self.facts.version() != facts.version() && self.config.learns_igp() {
-            self.facts = Arc::clone(facts);
+    pub(super) fn go_by(&mut self, facts: &Arc<Facts>, family: bgp::Family) {
+        let version = facts.for_family(family).version();
+        if self.facts.version() != version && self.config.learns_igp() {
+            self.facts = match version == facts.version() {
+                true => Arc::clone(facts),
+                false => Arc::default(),
+            };
             self.known_costs.clear();
         }
     }

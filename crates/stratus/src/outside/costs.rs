@@ -26,6 +26,10 @@ const DOUBT_TIME: Duration = Duration::from_secs(300);
 const BUDGET_SHARE: usize = 64;
 /// Losses of prefixes that follow each other within this time may be one table on its way out.
 const LOSS_GAP: Duration = Duration::from_secs(5);
+/// The same after a producer has taken routers with it, as the hold timers of the others may be running out.
+const SESSION_GAP: Duration = Duration::from_secs(90);
+/// The loss of so many routers is never laid to the feed.
+const FEW_ROUTERS: u32 = 2;
 
 const IMPORT_CHANGES: &str = "a change of the configuration is being applied to the BGP-LS routes";
 
@@ -45,7 +49,7 @@ struct Costs<'a> {
     import: ImportWatch,
     /// That of the costs in force, unless they are an earlier writer's.
     basis: Option<Basis>,
-    /// The one before the present run of losses, and the time of the last of those.
+    /// The one before the present run of losses, and when that run ends unless it goes on.
     before_losses: Option<(Basis, Instant)>,
 }
 
@@ -67,8 +71,15 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
     costs.watch.inherited = costs.summary.trusted.clone();
     let (mut pause, mut published) = (FIRST_PAUSE, Instant::now());
     loop {
+        let looked = Instant::now();
         sleep(POLL).await;
         let writer = log.writer().await;
+        if !(writer.producers.iter()).all(|it| costs.watch.trusted.contains(it)) {
+            let has_majority = (log.nodes.handle.status().await).is_ok_and(|it| it.has_majority);
+            if !has_majority || looked.elapsed() >= LONGEST_DELAY {
+                costs.watch.note_outage(Instant::now());
+            }
+        }
         let is_uniform = costs.import.is_uniform(&writer);
         let roots = wanted_roots(&writer, &costs.summary.wanted);
         let has_new_roots = roots != costs.summary.wanted;
@@ -172,18 +183,23 @@ impl Costs<'_> {
         let ended = (sources.iter()).find(|&&it| producers.iter().all(|one| one.address != it));
         let topology = match ended {
             _ if writer.producers.is_empty() => Err("no peer sends BGP-LS routes".to_owned()),
-            _ if sources.is_empty() => Err("no BGP-LS route has passed import".to_owned()),
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
             None => guarded(|| snapshot.topology()).flatten(),
         };
-        let table = topology.and_then(|it| self.adopt(it, producers));
+        let table = topology.and_then(|it| self.adopt(it, producers, &writer.producers));
         table.map(Some).map_err(Unread::Refused)
     }
 
-    fn adopt(&mut self, topology: Topology, producers: Vec<Producer>) -> Result<CostTable, String> {
+    fn adopt(
+        &mut self,
+        topology: Topology,
+        producers: Vec<Producer>,
+        present: &[Producer],
+    ) -> Result<CostTable, String> {
         let (table, found) = self.costs_in(&topology)?;
         let (summary, now) = (&mut self.summary, unix_time());
-        if summary.routers.saturating_sub(found.routers) > (summary.routers / 3).max(2)
+        let lost = summary.routers.saturating_sub(found.routers);
+        if lost > (summary.routers / 3).max(FEW_ROUTERS)
             && now.as_secs() < *(summary.doubted_until).get_or_insert((now + DOUBT_TIME).as_secs())
         {
             let count = summary.routers;
@@ -206,25 +222,27 @@ impl Costs<'_> {
             prefixes,
         });
         if let Some(last) = last.filter(|it| it.prefixes > prefixes) {
-            let run = self
-                .before_losses
-                .take()
-                .filter(|it| it.1.elapsed() < LOSS_GAP);
-            self.before_losses = Some((run.map_or(last, |it| it.0), Instant::now()));
+            let has_left = |it: &Producer| !present.contains(it);
+            let is_of_feed = lost > FEW_ROUTERS && last.producers.iter().any(has_left);
+            let now = Instant::now();
+            let end = now + if is_of_feed { SESSION_GAP } else { LOSS_GAP };
+            let run = self.before_losses.take().filter(|it| now < it.1);
+            self.before_losses = Some(run.map_or((last, end), |it| (it.0, it.1.max(end))));
         }
         Ok(table)
     }
 
-    /// A reflector whose own producer fails withdraws the table on a session that stays up. The first
-    /// withdrawals look like failures in the IGP, and only the last shows that they were none.
+    /// A reflector whose own producer fails withdraws the table on a session that stays up, and the sessions
+    /// behind one broken link end in turn. The first losses look like failures in the IGP, and only the
+    /// last shows that they were none.
     async fn undo_losses(&mut self) -> bool {
-        self.before_losses.take_if(|it| it.1.elapsed() >= LOSS_GAP);
+        self.before_losses.take_if(|it| it.1 <= Instant::now());
         let Some((before, _)) = &self.before_losses else {
             return false;
         };
         let producers = before.producers.clone();
         let has_left = (self.log).ask(move |it| Some(it.has_withdrawn_link_state(&producers)));
-        let has_left = has_left.await;
+        let has_left = has_left.await || self.log.writer().await.producers.is_empty();
         if has_left {
             self.basis = self.before_losses.take().map(|it| it.0);
         }

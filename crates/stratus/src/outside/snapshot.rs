@@ -90,9 +90,10 @@ impl Snapshot {
         (changes.iter()).try_for_each(|(key, decided)| self.take(key, decided.as_ref()))
     }
 
-    /// The peers that the best paths are from.
+    /// The peers that the best paths are from, but for long-lived stale ones.
     pub(super) fn sources(&self) -> BTreeSet<IpAddr> {
-        self.routes.values().map(|it| it.source).collect()
+        let live = self.routes.values().filter(|it| !it.is_stale);
+        live.map(|it| it.source).collect()
     }
 
     /// Stale routes count only for routers and areas of which no live route tells. Otherwise they
@@ -103,7 +104,9 @@ impl Snapshot {
             (routes.filter(move |it| it.is_stale == is_stale)).filter_map(|it| it.record.as_ref())
         };
         let mut unheard = BTreeSet::from_iter(records(true).map(|it| (&it.node, it.area)));
-        if !unheard.is_empty() && records(false).next().is_none() {
+        if self.routes.is_empty() {
+            return Err("no BGP-LS route has passed import".to_owned());
+        } else if self.routes.values().all(|it| it.is_stale) {
             return Err("all BGP-LS routes are long-lived stale".to_owned());
         }
         let mut topology = Topology::default();

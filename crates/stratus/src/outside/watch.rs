@@ -70,6 +70,11 @@ impl Watch {
         due.inspect(|&it| self.was_due_since = it).is_some()
     }
 
+    /// The cluster can take no input, so its quiet is not the producers'.
+    pub(super) fn note_outage(&mut self, now: Instant) {
+        self.seen.values_mut().for_each(|since| *since = now);
+    }
+
     /// Has the routes read again, whether or not they change. Returns whether they are overdue.
     pub(super) fn put_off(&mut self, now: Instant) -> bool {
         let is_overdue = now - self.was_due_since >= LONGEST_DELAY;

@@ -170,7 +170,8 @@ impl<'a> Field<'a> {
             let mut ties = accepted.ties;
             if self.offers.len() > 1 {
                 let next_hop = AttrView::new(&accepted.attrs).ok()?.next_hop();
-                ties.igp_cost = self.importers[side].facts.cost(location, next_hop);
+                let facts = self.importers[side].facts.for_family(self.key.family());
+                ties.igp_cost = facts.cost(location, next_hop);
             }
             Some(Contender {
                 merit: accepted.merit,

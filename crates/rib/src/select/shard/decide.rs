@@ -112,7 +112,7 @@ impl<F: TableFormat> Shard<F> {
         } = to;
         let entry = self.entries.get_mut(key).expect("the caller has found it");
         if let Some(ranker) = &mut ranker {
-            ranker.go_by(self.basis.facts_of(key));
+            ranker.go_by(self.basis.facts_of(key), F::family(key));
         }
         // The ids outlive the choice, so they must not be changed under guard.
         let ids = (self.depth > 1).then(|| self.path_ids.get_or_insert_with(key, PathIds::default));
