@@ -46,11 +46,13 @@ impl Comparison {
     ) -> bool {
         while let Some(row) = self.excerpt.rows.get(self.rows_done) {
             guard::progress();
+            // A stale path of the peer's last session may have an id that this one cannot express.
+            let has_name = row.path_id == 0 || table.up.add_path.contains(row.key.family());
             self.pass_held_routes(
                 table,
                 Some((bucket_of(&row.key), &row.key.clone(), row.path_id)),
             );
-            if self.take_row(table, importer, hasher).is_pending() {
+            if has_name && self.take_row(table, importer, hasher).is_pending() {
                 return false;
             }
             self.rows_done += 1;

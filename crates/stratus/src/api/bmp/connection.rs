@@ -23,6 +23,8 @@ const MOST_QUEUED_BYTES: u64 = 512 << 10;
 /// A collector has nothing to say (RFC 7854 section 3.2). So much is ignored, and then its window stays shut.
 const IGNORED_BYTES: u64 = 1024;
 const DEAD_AFTER: Duration = Duration::from_secs(30);
+/// An idle connection is probed so often, as the collector may have lost it without a word.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 /// What has gone unanswered for so long is sent again through the next node.
 const PATH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -99,6 +101,8 @@ impl<'a> Connection<'a> {
     ) -> anyhow::Result<Infallible> {
         let began = Instant::now();
         let (mut acked, mut progress_at, mut has_ended) = (self.tcp.acked(), began, false);
+        // The collector last owed no answer at `idle_at`.
+        let (mut idle_at, mut probed_at) = (began, began);
         // The collector is current as of the first, and will be as of the second once it has so many bytes.
         let (mut current_at, mut next) = (None, None::<(Instant, u64)>);
         loop {
@@ -106,9 +110,18 @@ impl<'a> Connection<'a> {
             let (now, newly_acked) = (Instant::now(), self.tcp.acked() - acked);
             acked += newly_acked;
             if newly_acked > 0 || acked == self.written {
-                (progress_at, self.heard_at) = (now, now);
+                progress_at = now;
             }
-            ensure!(now < self.heard_at + DEAD_AFTER, "it has stopped answering");
+            if acked == self.written && now < self.heard_at + PROBE_INTERVAL {
+                idle_at = now;
+            } else if acked == self.written && now >= probed_at + PROBE_INTERVAL {
+                probed_at = now;
+                self.tcp.nudge(now);
+            }
+            ensure!(
+                now < self.heard_at.max(idle_at) + DEAD_AFTER,
+                "it has stopped answering"
+            );
             current_at = next
                 .take_if(|it| it.1 <= acked)
                 .map(|it| it.0)
@@ -203,7 +216,8 @@ impl<'a> Connection<'a> {
                 self.change_egress().await;
             }
             // Nothing answers a bare ACK.
-            if !self.is_open || self.tcp.acked() < self.written {
+            let is_probing = now >= self.heard_at + PROBE_INTERVAL;
+            if !self.is_open || is_probing || self.tcp.acked() < self.written {
                 self.unanswered_since.get_or_insert(now);
             }
         }
