@@ -120,6 +120,17 @@ struct Row<B> {
     max_length: u8,
 }
 
+impl<B: Bits> Row<B> {
+    fn roa(&self) -> Roa {
+        let (family, bits) = self.bits.widened();
+        Roa {
+            prefix: Prefix::from_bits(family, bits, self.length).expect("it was made of one"),
+            max_length: self.max_length,
+            asn: self.asn,
+        }
+    }
+}
+
 /// Both in rising order.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoaPage {
@@ -185,10 +196,7 @@ fn roas_of<B>(rows: &[Row<B>], covered: Prefix) -> impl Iterator<Item = Roa> {
 /// The prefixes of the rows that only `ours` has.
 fn added<B: Bits>(ours: &[Row<B>], theirs: &[Row<B>]) -> impl Iterator<Item = Prefix> {
     let rows = ours.iter().filter(|it| theirs.binary_search(it).is_err());
-    rows.filter_map(|row| {
-        let (family, bits) = row.bits.widened();
-        Prefix::from_bits(family, bits, row.length)
-    })
+    rows.map(|it| it.roa().prefix)
 }
 
 /// The prefixes whose ROAs differ between two versions.
@@ -259,6 +267,19 @@ impl Facts {
         }
         all.sort_unstable();
         all
+    }
+
+    /// All ROAs, in no order.
+    pub fn roas(&self) -> impl Iterator<Item = Roa> {
+        let pages = ROA_PAGES.filter_map(|it| self.roa_page(it));
+        pages.flat_map(|it| (it.ipv4.iter().map(Row::roa)).chain(it.ipv6.iter().map(Row::roa)))
+    }
+
+    /// How many pages of ROAs have been written since the `former`.
+    pub fn roa_pages_since(&self, former: &Facts) -> usize {
+        ROA_PAGES
+            .filter(|&it| !self.shares_page(former, it))
+            .count()
     }
 
     /// How many ROAs there are for IPv4, and for IPv6.

@@ -56,6 +56,7 @@ struct Api {
     handle: Handle,
     /// The configuration file that this node was started with.
     file: Arc<Path>,
+    data_dir: Arc<Path>,
     /// When the last [view](Self::view) was asked for that was given.
     proved_at: Arc<Mutex<Option<Instant>>>,
     running: Arc<Mutex<Option<Arc<control::Running>>>>,
@@ -96,7 +97,7 @@ pub(crate) async fn serve(
     file: &Path,
     data_dir: &Path,
 ) -> anyhow::Result<()> {
-    let api = Api::new(handle, file);
+    let api = Api::new(handle, file, data_dir);
     tokio::spawn(configuration::identity::follow_standalone(api.clone()));
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));
@@ -141,10 +142,11 @@ async fn keep_house(api: Api) {
 }
 
 impl Api {
-    fn new(handle: Handle, file: &Path) -> Api {
+    fn new(handle: Handle, file: &Path, data_dir: &Path) -> Api {
         Api {
             handle,
             file: file.into(),
+            data_dir: data_dir.into(),
             proved_at: Arc::default(),
             running: Arc::default(),
             events: Arc::default(),

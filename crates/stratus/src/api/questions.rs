@@ -207,7 +207,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             .await
             .unwrap_or_default(),
         Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
-        Question::Outside(ask) => outside::answer(handle, &api.relay, ask).await,
+        Question::Outside(ask) => outside::answer(handle, &api.relay, &api.data_dir, ask).await,
         Question::Acted(actions) => encode(&api.trail.add(actions)),
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),

@@ -12,10 +12,12 @@ mod questions;
 mod relay;
 mod roas;
 mod rtr;
+mod saved;
 mod snapshot;
 mod topology;
 mod watch;
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,17 +37,29 @@ const ROLE_POLL: Duration = Duration::from_millis(50);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 
 /// Answers the writer.
-pub(crate) async fn answer(handle: &Handle, relay: &Relay, ask: Ask) -> Bytes {
+pub(crate) async fn answer(handle: &Handle, relay: &Relay, data_dir: &Path, ask: Ask) -> Bytes {
     let answer = match ask {
         Ask::Connect(cache) => postcard::to_stdvec(&relay.connect(&cache).await),
         Ask::Exchange(number, bytes) => postcard::to_stdvec(&relay.exchange(number, bytes).await),
+        Ask::OpenSaved => postcard::to_stdvec(&match saved::open(data_dir).await {
+            Some((refreshed_at, stream)) => Some((refreshed_at, relay.hold(stream).await)),
+            None => None,
+        }),
         Ask::Flush => postcard::to_stdvec(&snapshot::flush(handle).await),
     };
     answer.expect("plain values serialise").into()
 }
 
 /// `encode` makes a question that another node's API passes to [`answer`].
-pub(crate) fn start(handle: Handle, encode: fn(Ask) -> Bytes) -> std::io::Result<()> {
+pub(crate) fn start(
+    handle: Handle,
+    data_dir: PathBuf,
+    encode: fn(Ask) -> Bytes,
+) -> std::io::Result<()> {
+    saved::start(
+        data_dir.clone(),
+        handle.workers[handle.threads.of_deciding()].clone(),
+    )?;
     crate::spawn("outside", move || {
         guard::watchdog::watch_this_thread("outside", crate::runtime::WATCHDOG_INTERVAL)?;
         let turn = Mutex::new(());
@@ -64,6 +78,7 @@ pub(crate) fn start(handle: Handle, encode: fn(Ask) -> Bytes) -> std::io::Result
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(
                     log(it),
+                    &data_dir,
                     settings
                 )
                 .await),

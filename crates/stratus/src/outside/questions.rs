@@ -17,6 +17,8 @@ pub(crate) enum Ask {
     Exchange(u64, Bytes),
     /// Answered once the log has the BGP-LS announcements for the node's shards that were acknowledged before.
     Flush,
+    /// Answered with when the node's saved ROAs were refreshed, and the number of a connection to them.
+    OpenSaved,
 }
 
 pub(super) const CONNECT_TIME: Duration = Duration::from_secs(5);

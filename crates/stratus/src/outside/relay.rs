@@ -69,6 +69,11 @@ async fn connect_directly(cache: &str) -> io::Result<TcpStream> {
 
 async fn connect_through(nodes: &Nodes, node: &str, cache: &str) -> Option<DuplexStream> {
     let number = nodes.ask(node, Ask::Connect(cache.to_owned())).await?;
+    Some(attach(nodes, node, number))
+}
+
+/// Our end of a connection that another node holds.
+pub(super) fn attach(nodes: &Nodes, node: &str, number: u64) -> DuplexStream {
     let (nodes, node) = (nodes.clone(), node.to_owned());
     let (stream, far_end) = tokio::io::duplex(WINDOW_BYTES);
     tokio::spawn(async move {
@@ -77,7 +82,7 @@ async fn connect_through(nodes: &Nodes, node: &str, cache: &str) -> Option<Duple
         })
         .await
     });
-    Some(stream)
+    stream
 }
 
 /// An exchange that fails may have lost bytes, so it ends the stream.
@@ -106,7 +111,7 @@ impl Relay {
         Some(self.hold(connect_directly(cache).await.ok()?).await)
     }
 
-    async fn hold(&self, socket: impl Stream + Send + 'static) -> u64 {
+    pub(super) async fn hold(&self, socket: impl Stream + Send + 'static) -> u64 {
         let (number, (inlet, exchanges)) = (rand::random(), mpsc::channel(1));
         tokio::spawn(serve(socket, exchanges));
         let mut all = self.0.lock().await;

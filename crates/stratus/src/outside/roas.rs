@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use config::Rpki;
@@ -15,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use super::{Log, relay, rtr};
+use super::{Log, relay, rtr, saved};
 
 const MOST_ROAS: usize = 4_000_000;
 /// A ROA takes up to 27 bytes, and a node may hold several versions. That comes out of the budget's slack.
@@ -26,8 +27,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(16);
 const LEAST_QUERY_GAP: Duration = Duration::from_millis(50);
 /// RFC 8210 section 6.
 const EXPIRE_S: std::ops::RangeInclusive<u32> = 600..=172_800;
-/// A new writer's clock may differ from the last one's, so it first has so long to reach a cache.
-const GRACE: Duration = Duration::from_secs(5);
+/// A commit that takes longer than this for each page has waited for something else, such as a majority.
+const LONGEST_PAGE_TIME: Duration = Duration::from_millis(2);
 
 pub(super) fn most_roas(budget_bytes: usize) -> usize {
     MOST_ROAS.min(budget_bytes / BUDGET_BYTES_PER_ROA)
@@ -57,7 +58,7 @@ enum Finding {
     },
 }
 
-pub(super) async fn run(log: Log<'_>, (rpki, most_roas): (Option<Rpki>, usize)) {
+pub(super) async fn run(log: Log<'_>, data_dir: &Path, (rpki, most_roas): (Option<Rpki>, usize)) {
     let Some(rpki) = rpki else {
         let clear = |facts: &mut rib::Facts| {
             facts.set_roas(&RoaTable::default());
@@ -77,44 +78,82 @@ pub(super) async fn run(log: Log<'_>, (rpki, most_roas): (Option<Rpki>, usize)) 
         most_roas,
         findings: &findings,
     });
+    let load_saved = async || saved::newest(log.nodes, data_dir, most_roas).await;
     tokio::join!(
-        publish(log, &rpki, findings.subscribe()),
+        publish(log, &rpki, findings.subscribe(), load_saved),
         join_all(caches.map(Cache::run))
     );
 }
 
 /// Keeps the log up with the findings, and with the time.
-async fn publish(log: Log<'_>, rpki: &Rpki, mut findings: watch::Receiver<Vec<Finding>>) {
+async fn publish(
+    log: Log<'_>,
+    rpki: &Rpki,
+    mut findings: watch::Receiver<Vec<Finding>>,
+    load_saved: impl AsyncFn() -> Option<saved::Saved>,
+) {
     let inherited = log.writer().await.facts.roa_summary().cloned();
     let mut summary = inherited.unwrap_or_else(|| RoaSummary {
         awaited_since: unix_time(),
         ..RoaSummary::default()
     });
-    let began = Instant::now();
     loop {
+        let (now, mut restored) = (unix_time(), None);
+        if summary.state == RoaState::Awaited && Some(now) >= deadline(&summary, rpki) {
+            restored = (load_saved().await).and_then(|it| restore(&mut summary, rpki, it, now));
+        }
         let found = findings.borrow_and_update().clone();
-        let may_expire = summary.state == RoaState::Awaited || began.elapsed() >= GRACE;
-        let table = conclude(&mut summary, rpki, found, may_expire.then(unix_time));
+        let table = conclude(&mut summary, rpki, found, now).or(restored);
         let edit = |facts: &mut rib::Facts| {
             facts.set_roa_summary(summary.clone());
             table.iter().for_each(|it| facts.set_roas(it));
         };
-        let proposed = Instant::now();
-        log.commit(edit).await;
-        drop(table);
+        let (before, proposed) = (log.writer().await.facts, Instant::now());
+        let pages = log.commit(edit).await.roa_pages_since(&before) as u32;
+        drop((before, table));
         // A cache that keeps changing everything has the log for a third of the time at most.
-        sleep(2 * proposed.elapsed().min(LONGEST_RETRY)).await;
+        sleep(2 * proposed.elapsed().min(LONGEST_PAGE_TIME * pages)).await;
         _ = timeout(Duration::from_secs(1), findings.changed()).await;
     }
 }
 
+/// When the ROAs expire, or the wait for them ends.
+fn deadline(summary: &RoaSummary, rpki: &Rpki) -> Option<u64> {
+    let lasts_s = (rpki.expire).map_or(summary.expire_interval_s, |it| it.as_secs());
+    match summary.state {
+        RoaState::Awaited => Some(summary.awaited_since + rpki.startup_wait.as_secs()),
+        RoaState::Loaded => Some(summary.refreshed_at + lasts_s),
+        RoaState::Absent | RoaState::Expired => None,
+    }
+}
+
+/// Goes on from saved ROAs, unless they have expired.
+fn restore(
+    summary: &mut RoaSummary,
+    rpki: &Rpki,
+    saved: saved::Saved,
+    now: u64,
+) -> Option<RoaTable> {
+    let restored = RoaSummary {
+        state: RoaState::Loaded,
+        refreshed_at: saved.refreshed_at,
+        expire_interval_s: saved.expire_interval_s,
+        ..summary.clone()
+    };
+    *summary = Some(restored).filter(|it| Some(now) < deadline(it, rpki))?;
+    warn!(
+        "no RPKI cache has worked in time, so {} saved ROAs count",
+        saved.table.count()
+    );
+    Some(saved.table)
+}
+
 /// Brings `summary` up to date. Returns the ROAs that count, unless those in the log stay.
-/// Without the time, none expire.
 fn conclude(
     summary: &mut RoaSummary,
     rpki: &Rpki,
     findings: Vec<Finding>,
-    now: Option<u64>,
+    now: u64,
 ) -> Option<RoaTable> {
     let (before, mut chosen) = (std::mem::take(&mut summary.caches), None);
     summary.fetched_by = None;
@@ -149,13 +188,11 @@ fn conclude(
         };
         summary.caches.push((name, state));
     }
-    let lasts_s = (rpki.expire).map_or(summary.expire_interval_s, |it| it.as_secs());
-    summary.expires_at = match summary.state {
-        RoaState::Awaited => summary.awaited_since + rpki.startup_wait.as_secs(),
-        RoaState::Loaded => summary.refreshed_at + lasts_s,
-        RoaState::Absent | RoaState::Expired => return None,
-    };
-    if chosen.is_some() || now < Some(summary.expires_at) {
+    summary.expires_at = deadline(summary, rpki)?;
+    // To find that a cache hangs can take longer than a short `expire`, and a new writer's clock may differ.
+    let is_trying = summary.state == RoaState::Loaded
+        && summary.caches.iter().any(|it| it.1 == CacheState::Idle);
+    if chosen.is_some() || is_trying || now < summary.expires_at {
         return chosen;
     }
     summary.state = match summary.state {
@@ -277,13 +314,14 @@ fn the_configuration_in_force_says_when_roas_expire() {
             node: "a".to_owned(),
         };
         let mut summary = RoaSummary::default();
-        conclude(&mut summary, &rpki(Some(15)), vec![data], Some(1000));
+        conclude(&mut summary, &rpki(Some(15)), vec![data], 1000);
+        conclude(&mut summary, &rpki(Some(15)), vec![Finding::Idle], 2000);
         for (now, state) in [(999, RoaState::Loaded), (1000, RoaState::Expired)] {
             conclude(
                 &mut summary,
                 &rpki(later),
-                vec![Finding::Idle],
-                Some(now + lasts_s),
+                vec![Finding::Failed(String::new())],
+                now + lasts_s,
             );
             assert_eq!(summary.state, state);
         }

@@ -2,13 +2,14 @@
 //! each exchange is bounded in time and memory, and runs under guard (P6).
 
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::task::Poll;
 use std::time::Duration;
 
 use rib::facts::{Roa, RoaError, RoaTable};
 use rpki::rtr::client::{Client, PayloadError, PayloadTarget, PayloadUpdate};
 use rpki::rtr::payload::{Action, Payload, Timing};
-use rpki::rtr::state::State;
+use rpki::rtr::{pdu, state::State};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
@@ -80,6 +81,38 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         (self.state, self.table, self.timing) = (state, draft.table, draft.timing);
         Ok(())
     }
+}
+
+/// A cache's whole response with these ROAs.
+pub(super) fn response(roas: impl Iterator<Item = Roa>, serial: u32, expire: u32) -> Vec<u8> {
+    let (state, flags) = (
+        State::from_parts(0, serial.into()),
+        Action::Announce.into_flags(),
+    );
+    let mut out = pdu::CacheResponse::new(VERSION, state).as_ref().to_vec();
+    for roa in roas {
+        let (length, most, asn) = (roa.prefix.len(), roa.max_length, roa.asn.into());
+        match roa.prefix.address() {
+            IpAddr::V4(it) => {
+                out.extend(pdu::Ipv4Prefix::new(VERSION, flags, length, most, it, asn).as_ref())
+            }
+            IpAddr::V6(it) => {
+                out.extend(pdu::Ipv6Prefix::new(VERSION, flags, length, most, it, asn).as_ref())
+            }
+        }
+    }
+    let timing = Timing {
+        expire,
+        ..Timing::default()
+    };
+    out.extend(pdu::EndOfDataV1::new(VERSION, state, timing).as_ref());
+    out
+}
+
+/// The serial number of such a response. Only the three intervals follow it.
+pub(super) fn serial_of(response: &[u8]) -> Option<u32> {
+    let (_, words) = response.as_rchunks();
+    words.iter().copied().nth_back(3).map(u32::from_be_bytes)
 }
 
 /// The table while an answer is being read.

@@ -142,6 +142,7 @@ impl Bench {
                 upgrade: tokio::sync::mpsc::channel(1).0,
             },
             &self.file_of(n),
+            &self.file_of(n).with_extension("data"),
         );
         let member = ::cluster::Setup {
             name: name.clone(),
