@@ -56,8 +56,8 @@ pub(crate) fn start(
     data_dir: PathBuf,
     encode: fn(Ask) -> Bytes,
 ) -> std::io::Result<()> {
-    saved::start(
-        data_dir.clone(),
+    let disk = saved::start(
+        data_dir,
         handle.workers[handle.threads.of_deciding()].clone(),
     )?;
     crate::spawn("outside", move || {
@@ -78,7 +78,7 @@ pub(crate) fn start(
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(
                     log(it),
-                    &data_dir,
+                    &disk,
                     settings
                 )
                 .await),

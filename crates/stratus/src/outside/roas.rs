@@ -6,7 +6,6 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use config::Rpki;
@@ -58,7 +57,11 @@ enum Finding {
     },
 }
 
-pub(super) async fn run(log: Log<'_>, data_dir: &Path, (rpki, most_roas): (Option<Rpki>, usize)) {
+pub(super) async fn run(
+    log: Log<'_>,
+    disk: &saved::Disk,
+    (rpki, most_roas): (Option<Rpki>, usize),
+) {
     let Some(rpki) = rpki else {
         let clear = |facts: &mut rib::Facts| {
             facts.set_roas(&RoaTable::default());
@@ -78,9 +81,8 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (rpki, most_roas): (Optio
         most_roas,
         findings: &findings,
     });
-    let load_saved = async || saved::newest(log.nodes, data_dir, most_roas).await;
     tokio::join!(
-        publish(log, &rpki, findings.subscribe(), load_saved),
+        publish(log, &rpki, findings.subscribe(), disk, most_roas),
         join_all(caches.map(Cache::run))
     );
 }
@@ -90,7 +92,8 @@ async fn publish(
     log: Log<'_>,
     rpki: &Rpki,
     mut findings: watch::Receiver<Vec<Finding>>,
-    load_saved: impl AsyncFn() -> Option<saved::Saved>,
+    disk: &saved::Disk,
+    most_roas: usize,
 ) {
     let inherited = log.writer().await.facts.roa_summary().cloned();
     let mut summary = inherited.unwrap_or_else(|| RoaSummary {
@@ -100,14 +103,22 @@ async fn publish(
     loop {
         let (now, mut restored) = (unix_time(), None);
         if summary.state == RoaState::Awaited && Some(now) >= deadline(&summary, rpki) {
-            restored = (load_saved().await).and_then(|it| restore(&mut summary, rpki, it, now));
+            let saved = saved::newest(log.nodes, &disk.data_dir, most_roas).await;
+            restored = saved.and_then(|it| restore(&mut summary, rpki, it, now));
         }
+        let had_roas = summary.state == RoaState::Loaded;
         let found = findings.borrow_and_update().clone();
         let table = conclude(&mut summary, rpki, found, now).or(restored);
         let edit = |facts: &mut rib::Facts| {
             facts.set_roa_summary(summary.clone());
             table.iter().for_each(|it| facts.set_roas(it));
         };
+        // Once ROAs have counted, a loss of power may cost their last changes, but not all of them.
+        if !had_roas && summary.state == RoaState::Loaded {
+            let mut first = rib::Facts::default();
+            edit(&mut first);
+            disk.save(first).await;
+        }
         let (before, proposed) = (log.writer().await.facts, Instant::now());
         let pages = log.commit(edit).await.roa_pages_since(&before) as u32;
         drop((before, table));

@@ -7,13 +7,13 @@ use std::fs::{self, Permissions};
 use std::io::{self, Cursor, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::thread::sleep;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use rib::facts::{RoaState, RoaSummary, RoaTable};
 use rib::{Facts, LogIndex};
+use tokio::sync::oneshot;
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,7 @@ use crate::reactor::Mailbox;
 use crate::threads::worker::Letter;
 
 const FILE: &str = "roas";
+const LONGEST_SAVE: Duration = Duration::from_secs(1);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// These spare the disk. A million ROAs are saved about every seven minutes.
 const BETWEEN_SAVES: Duration = Duration::from_secs(1);
@@ -35,17 +36,40 @@ pub(super) struct Saved {
     pub(super) expire_interval_s: u64,
 }
 
-/// Starts the thread that keeps the file up with the log.
-pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<()> {
+/// This node's file, and the thread that keeps it up with the log.
+pub(super) struct Disk {
+    pub(super) data_dir: PathBuf,
+    urgent: mpsc::SyncSender<(Arc<Facts>, oneshot::Sender<()>)>,
+}
+
+impl Disk {
+    /// Saves ROAs that the log has yet to get. A disk that fails or hangs holds them up only briefly.
+    pub(super) async fn save(&self, facts: Facts) {
+        let (done, is_done) = oneshot::channel();
+        _ = self.urgent.try_send((facts.into(), done));
+        _ = tokio::time::timeout(LONGEST_SAVE, is_done).await;
+    }
+}
+
+pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Disk> {
+    let (urgent, requests) = mpsc::sync_channel(1);
+    let disk = Disk {
+        data_dir: data_dir.clone(),
+        urgent,
+    };
+    let look = move || {
+        let (reply, answer) = mpsc::channel();
+        worker.send_quietly(Letter::Call(Box::new(move |it, _| {
+            _ = reply.send(it.facts())
+        })));
+        answer.recv().ok().flatten()
+    };
     crate::spawn("roas", move || {
-        let (mut saved, mut has_failed) = (LogIndex(0), false);
+        let (mut saved, mut has_failed, mut pause) = (LogIndex(0), false, BETWEEN_LOOKS);
         loop {
-            sleep(BETWEEN_LOOKS);
-            let (reply, answer) = mpsc::channel();
-            worker.send_quietly(Letter::Call(Box::new(move |it, _| {
-                _ = reply.send(it.facts())
-            })));
-            let Some(facts) = answer.recv()?.filter(|it| it.version() != saved) else {
+            let request = requests.recv_timeout(std::mem::replace(&mut pause, BETWEEN_LOOKS));
+            let (given, _done) = request.ok().unzip();
+            let Some(facts) = given.or_else(|| look().filter(|it| it.version() != saved)) else {
                 continue;
             };
             saved = facts.version();
@@ -58,15 +82,15 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<()
                 }
             };
             drop(facts);
-            let pause = Duration::from_secs(bytes.len() as u64 / WRITTEN_BYTES_PER_S);
+            pause = BETWEEN_SAVES + Duration::from_secs(bytes.len() as u64 / WRITTEN_BYTES_PER_S);
             let failure = write(&data_dir, bytes).err();
             if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
                 warn!(%error, "cannot save the ROAs");
             }
             has_failed = failure.is_some();
-            sleep(BETWEEN_SAVES + pause);
         }
-    })
+    })?;
+    Ok(disk)
 }
 
 fn encode(facts: &Facts, summary: &RoaSummary) -> Vec<u8> {
