@@ -37,15 +37,14 @@ impl Table {
         self.paths.len()
     }
 
-    /// Leaves out the paths that come from the same announcement as `route`.
-    pub fn remove_kin(&mut self, route: &Route) {
+    /// Marks the paths that may be a client's own `route`. It is no difference that Stratus does not send it those.
+    pub fn mark_clients(&mut self, route: &Route) {
         let Ok(key) = route.prefix.parse::<Key>() else {
             return;
         };
-        let mut paths = self.paths.remove(&key).unwrap_or_default();
-        paths.retain(|it| Route::of(&key, it).is_none_or(|it| route.kinship(&it).is_none()));
-        self.paths
-            .extend((!paths.is_empty()).then_some((key, paths)));
+        for path in self.paths.get_mut(&key).into_iter().flatten() {
+            path.may_be_clients |= Route::of(&key, path).is_some_and(|it| route.came_like(&it));
+        }
     }
 }
 
@@ -69,6 +68,8 @@ pub struct Compared {
     pub differences: BTreeMap<Key, Difference>,
     /// What Stratus has, and the other's table says nothing of.
     pub not_compared: BTreeSet<String>,
+    /// Either that family was not dumped, or the other has refused all its routes.
+    pub dump_lacks_a_family: bool,
 }
 
 /// Holds our routes against a table, a prefix at a time.
@@ -122,6 +123,7 @@ impl Comparison {
                 let source = self.theirs.dump.map_or("session", |_| "dump");
                 let what = format!("the family {}, which the {source} lacks", key.family());
                 self.found.not_compared.insert(what);
+                self.found.dump_lacks_a_family = self.theirs.dump.is_some();
             }
             None => {}
         }
@@ -147,6 +149,7 @@ impl Comparison {
                 .map(|at| ours.remove(at))
                 .is_none()
         });
+        theirs.retain(|it| !it.may_be_clients);
         let mut changed = Vec::new();
         theirs.retain(|path| {
             let kin = (0..ours.len())

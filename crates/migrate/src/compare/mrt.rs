@@ -156,6 +156,7 @@ impl MrtReader {
                     from,
                     attrs,
                     labels: Vec::new(),
+                    may_be_clients: false,
                 },
             );
         }

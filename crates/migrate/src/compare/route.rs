@@ -24,6 +24,8 @@ pub struct Route {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     labels: Vec<u32>,
     other_attributes: Vec<OtherAttribute>,
+    #[serde(skip)]
+    pub(super) may_be_clients: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub(super) struct Stored {
     pub(super) from: Option<IpAddr>,
     pub(super) attrs: std::sync::Arc<[u8]>,
     pub(super) labels: Vec<u32>,
+    pub(super) may_be_clients: bool,
 }
 
 impl Route {
@@ -56,6 +59,7 @@ impl Route {
         Some(Route {
             prefix: key.to_string(),
             from: path.from,
+            may_be_clients: path.may_be_clients,
             next_hop: attrs.next_hop,
             as_path: attrs.as_path.to_string(),
             origin: attrs.origin.to_string(),
@@ -85,6 +89,13 @@ impl Route {
             self.as_path == other.as_path,
         ];
         is_same_source.then(|| alike.into_iter().filter(|&it| it).count())
+    }
+
+    /// Whether both have reached their reflectors from one originator, through the same other reflectors.
+    pub(super) fn came_like(&self, other: &Route) -> bool {
+        self.originator_id == other.originator_id
+            && (self.cluster_list.iter().skip(1)).eq(other.cluster_list.iter().skip(1))
+            && self.kinship(other).is_some()
     }
 
     pub(super) fn has_extended_communities(&self) -> bool {

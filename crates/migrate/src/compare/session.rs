@@ -208,6 +208,7 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
                 from: None,
                 attrs,
                 labels,
+                may_be_clients: false,
             }));
             if paths.is_empty() {
                 table.paths.remove(&key);

@@ -77,9 +77,25 @@ fn only_a_clients_own_paths_are_left_out_and_not_its_prefixes() {
     let [own, other] = [1, 2].map(|id| path(&[], &[0x80, 9, 4, 1, 1, 1, id]));
     for (paths, differing) in [(vec![own.clone()], 0), (vec![own.clone(), other], 1)] {
         let mut theirs = table(&paths);
-        theirs.remove_kin(&route(PREFIX, &own));
+        theirs.mark_clients(&route(PREFIX, &own));
         assert_eq!(compared(theirs, []).differences.len(), differing);
     }
+}
+
+#[test]
+fn anothers_path_is_not_taken_for_the_clients() {
+    let (own, upstreams) = (path(&[], &[0x80, 9, 4, 1, 1, 1, 1]), path(&[], &[]));
+    let differences = |theirs: &Stored, ours: Option<&Stored>| {
+        let mut theirs = table(std::slice::from_ref(theirs));
+        theirs.mark_clients(&route(PREFIX, &own));
+        compared(theirs, ours.map(|it| route(PREFIX, it)))
+            .differences
+            .len()
+    };
+    assert_eq!(differences(&upstreams, None), 1);
+    assert_eq!(differences(&upstreams, Some(&upstreams)), 0);
+    // Another reflector has passed on the same route.
+    assert_eq!(differences(&own, Some(&own)), 0);
 }
 
 #[test]
@@ -114,6 +130,7 @@ fn what_a_dump_says_nothing_of_is_named_and_not_compared() {
         ours,
     );
     assert_eq!((found.prefixes, found.differences.len()), (1, 0));
+    assert!(found.dump_lacks_a_family);
     let named = Vec::from_iter(found.not_compared).join("; ");
     assert!(
         named.contains("extended communities") && named.contains("ipv6"),

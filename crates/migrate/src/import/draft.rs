@@ -218,11 +218,12 @@ impl Draft {
         if !neighbor.set_add_path(&each.keys().copied().collect()) {
             self.note_peer(neighbor, "its ADD-PATH settings differ between families, and Stratus has one set of them, for those in `add_path.families`");
         }
-        if neighbor.is_external() && each.keys().any(|it| it.is_flowspec()) {
-            match neighbor.validates_flowspec {
-                true => self.note_peer(neighbor, "Stratus does not validate flowspec rules, so it rejects this peer's until you set `accept_flowspec`"),
-                false => neighbor.set("accept_flowspec", true),
-            }
+        let has_flowspec = each.keys().any(|it| it.is_flowspec());
+        match (has_flowspec, neighbor.validates_flowspec, neighbor.is_external()) {
+            (true, true, true) => self.note_peer(neighbor, "Stratus does not validate flowspec rules, so it rejects this peer's until you set `accept_flowspec`"),
+            (true, true, false) => self.note_peer(neighbor, "Stratus does not validate flowspec rules, and reflects all of this peer's that pass its import policy"),
+            (true, false, true) => neighbor.set("accept_flowspec", true),
+            _ => {}
         }
     }
 

@@ -108,6 +108,10 @@ fn a_file_whose_filter_lacks_a_part_is_refused_until_that_is_dealt_with() {
         &bird_with("if ospf_tag = 1 then reject; accept;"),
         &bird("", "ipv4 { import where ospf_tag = 1; }; ipv6;"),
         &frr_map(" neighbor 10.0.0.1 route-map M in", "", " call OTHER"),
+        &frr(
+            " neighbor 10.0.0.1 filter-list P in",
+            "bgp as-path access-list P seq 5 deny _1-9_",
+        ),
     ] {
         let refusal = result(text).refusal.expect(text).to_string();
         assert!(refusal.contains("was not imported"), "{refusal}");
@@ -268,6 +272,7 @@ fn flowspec_from_ebgp_is_accepted_unless_the_old_router_validates_it() {
     };
     assert!(exact(&text(""), PEER).accept_flowspec);
     assert_listed(&text("validate on;"), "accept_flowspec");
+    assert_listed(&bird("", "flow4 { validate on; };"), "does not validate");
     assert_listed(
         &junos("GROUP peer-as 7\nGROUP family inet flow"),
         "accept_flowspec",
@@ -329,6 +334,10 @@ fn frr_heeds_blackhole_and_graceful_shutdown_from_ebgp() {
         " set local-preference 200",
     );
     assert_listed(&overriding, "GRACEFUL_SHUTDOWN");
+    exact(
+        &overriding.replace("local-preference 200", "large-community 1:1:1"),
+        "10.9.0.1",
+    );
 }
 
 #[test]

@@ -78,8 +78,7 @@ impl Outbound {
         let dialect = Dialect {
             families: group.families,
             four_byte_as: true,
-            add_path_out: (group.add_path.send)
-                .map_or(bgp::Families::NONE, |_| group.add_path.families),
+            add_path_out: group.add_path.offered()[1],
             max_message: if group.extended_messages {
                 bgp::MAX_EXTENDED_MESSAGE
             } else {

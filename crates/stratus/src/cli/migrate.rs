@@ -139,6 +139,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         prefixes,
         differences,
         not_compared,
+        dump_lacks_a_family,
     } = compared;
     let mut findings = Vec::new();
     for difference in differences.values().take(asked.limit) {
@@ -161,6 +162,10 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         text,
     )?;
     ensure!(differing == 0, "the two reflectors differ");
+    ensure!(
+        !dump_lacks_a_family,
+        "Stratus has routes of a family that the dump lacks; dump that table too, or see why it is empty"
+    );
     Ok(())
 }
 
@@ -233,8 +238,8 @@ async fn hold_against(
     // A client is not sent its own paths, and our session is.
     if let Some(client) = to {
         let own = [("from", client.to_string()), ("all", true.to_string())];
-        let remove = |route: Route| theirs.remove_kin(&route);
-        api.get("/v1/routes").query(own)?.each(remove).await?;
+        let mark = |route: Route| theirs.mark_clients(&route);
+        api.get("/v1/routes").query(own)?.each(mark).await?;
     }
     let mut comparison = Comparison::new(theirs);
     let add = |route: Route| {

@@ -232,8 +232,7 @@ impl Run<'_> {
             &import,
             true,
             &[
-                "Peers and ranges: 3. Statements that were not imported: 5.",
-                "BLACKHOLE and GRACEFUL_SHUTDOWN",
+                "Peers and ranges: 3. Statements that were not imported: 3.",
                 "removes private numbers only afterwards",
                 "weight 7",
                 "default-originate",

@@ -15,8 +15,9 @@ pub(super) fn heed_well_known(neighbor: &Neighbor, chain: &mut Vec<String>, draf
     }
     let interferes = |term: &Term| {
         let names = |list: &toml::Value| {
-            let is_well_known =
-                |it: &str| !it.contains(':') || it.starts_with("65535:") || it.starts_with("*:");
+            let is_well_known = |it: &str| {
+                !it.contains(':') || matches!(it.rsplit_once(':'), Some(("65535" | "*", _)))
+            };
             (list.as_array().into_iter().flatten()).any(|it| it.as_str().is_some_and(is_well_known))
         };
         let can_tell = |key: &str, value: &toml::Value| match key {

@@ -357,7 +357,7 @@ impl Channel<'_> {
                 continue;
             };
             let permitted = route_map::list(kind, name, sorted, draft).unwrap_or_else(|| {
-                draft.note(
+                draft.note_gap(
                     line,
                     name,
                     "this peer's list cannot be read, and so permits nothing",

@@ -141,6 +141,11 @@ impl Preview {
                 "a changed import policy matches on `rpki`, and the cluster has no ROAs; apply [rpki] \
                  first, and wait until `stratus show rpki` counts some",
             )
+        } else if has_other_caches(old, new) && !(has_roas && caches(new).starts_with(caches(old)))
+        {
+            Some(
+                "an import policy matches on `rpki`, and the ROAs of other `caches` are known only once those are in force",
+            )
         } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
         } else {
@@ -277,6 +282,7 @@ fn may_change_table(old: &Config, new: &Config) -> bool {
     let differs = |(was, is): (&Group, &Group)| (was.role, was.families) != (is.role, is.families);
     old.import_fingerprint() != new.import_fingerprint()
         || has_other_routers(old, new)
+        || has_other_caches(old, new)
         || Config::groups_across(old, new).any(differs)
         || old.peers().any(|(range, _)| new.entry_for(range).is_none())
         || (new.router.disabled_peers.keys()).any(|&peer| old.peer(peer).is_some())
@@ -287,4 +293,13 @@ fn has_other_routers(old: &Config, new: &Config) -> bool {
         let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
         !is.routers.is_empty() && !old.locations.iter().any(is_same)
     })
+}
+
+fn caches(config: &Config) -> &[String] {
+    config.rpki.as_ref().map_or(&[], |it| &it.caches)
+}
+
+/// Whether some import policy may be shown the ROAs of another cache.
+fn has_other_caches(old: &Config, new: &Config) -> bool {
+    caches(old) != caches(new) && new.peers().any(|(_, it)| it.group.import.validates())
 }

@@ -103,6 +103,9 @@ async fn a_term_on_rpki_cannot_be_tried_without_roas() {
     let both = "match.rpki = ['invalid'], then.action = 'reject' }]\n\
                 [rpki]\ncaches = ['192.0.2.53:3323']\nstartup_wait = 0";
     assert_refused(&mut bench, (term, both), "no ROAs").await;
+    let allowed = json!({"allow_loss_percent": 100});
+    assert_eq!(refusal(&mut bench, (term, both), allowed).await, "");
+    assert_refused(&mut bench, (":3323", ":3324"), "`caches`").await;
 }
 
 #[tokio::test(start_paused = true)]
