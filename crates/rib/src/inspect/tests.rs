@@ -430,3 +430,43 @@ fn a_usual_router_has_add_path_only_in_the_families_that_its_group_offers() {
     let rules = Outbound::usual(&config, &config.peer([10, 0, 0, 1].into()).unwrap().group);
     assert_eq!(bgp::Family::UNICAST.map(|it| rules.takes(it).1), [1, 2]);
 }
+
+#[test]
+fn bug_909_a_preview_offers_the_next_path_of_a_membership_whose_best_is_hidden() {
+    let configs = [9, 1].map(|hidden| {
+        let text = format!(
+            "router = {{ asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }}
+            policy.up = {{ default = 'accept', term = [{{ match.peer = ['10.0.0.{hidden}'], then.action = 'reject' }}] }}
+            group.edges = {{ role = 'client', families = ['vpnv4', 'rt-constrain'] }}
+            group.core = {{ role = 'non-client', families = ['vpnv4', 'rt-constrain'], rt_constrain.send = 'memberships', export = 'up' }}
+            peer = [{{ address = '10.0.0.0/24', group = 'edges' }}, {{ address = '10.0.1.1', group = 'core' }}]"
+        );
+        Arc::new(Config::parse(&text).unwrap())
+    });
+    let route = bgp::Route::<bgp::Opaque>::named(bgp::Membership::DEFAULT.key(), 0);
+    let excerpts = [1, 2].map(|host| {
+        let (source, ..) = random_session(0, host, &mut StdRng::seed_from_u64(0));
+        let (mut routes, mut picker) = (AdjIn::default(), Picker::new(everything(None, 10)));
+        let list = bgp::RouteBuffer::of(std::slice::from_ref(&route));
+        let attrs = Attributes::new(source.address).to_bytes();
+        routes.announce(&attrs, list.routes().unwrap(), |_, _| {});
+        routes.pick(source, &mut picker);
+        picker.finish()
+    });
+    let dialect = Dialect {
+        families: Families::only(bgp::Family::RtConstrain),
+        ..Dialect::default()
+    };
+    let mut preview = Preview::new(
+        configs.each_ref(),
+        (&Arc::default(), &Arc::default()),
+        &[([10, 0, 1, 1].into(), [dialect; 2])],
+        Default::default(),
+        BTreeSet::new(),
+    );
+    let mut batch = preview.batch(excerpts.into(), None);
+    assert!(preview.step(&mut batch, || false));
+    let findings = preview.finish();
+    let counts = Vec::from_iter(findings.peers().map(|(_, it)| (it.before, it.changed)));
+    assert_eq!(counts, [(1, 1)]);
+}
