@@ -25,7 +25,7 @@ pub struct Cluster {
     /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
     #[serde(default)]
     pub duty: String,
-    /// A configured node is out of service, cannot save or has a wrong address, or some sessions lack a standby.
+    /// A configured node is out of service or has a wrong address, or some sessions lack a standby.
     pub degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.
     pub failures_tolerated: usize,
@@ -82,6 +82,11 @@ impl Node {
         [UP, UNSAVED].contains(&&*self.state)
     }
 
+    /// Whether it would be up, if it could save.
+    pub fn is_unsaved(&self) -> bool {
+        self.state == UNSAVED
+    }
+
     fn note_faulty_disk(&mut self) {
         self.fault.get_or_insert(CANNOT_SAVE.into());
         if self.takes_work() {
@@ -123,10 +128,9 @@ pub fn name_of(map: &Map, node: NodeId) -> String {
     known.unwrap_or_else(|| format!("{node:?}"))
 }
 
-/// What the operator is told. The log's own figures know nothing of disks and addresses.
-pub fn reported(status: &Status, wrong_addresses: &[WrongAddress]) -> Redundancy {
-    let mut reported = Redundancy::clone(&status.redundancy);
-    reported.degraded |= !status.faulty_disks.is_empty();
+/// What the operator is told. The log's own figures know nothing of addresses.
+pub fn reported(redundancy: &Redundancy, wrong_addresses: &[WrongAddress]) -> Redundancy {
+    let mut reported = redundancy.clone();
     if !wrong_addresses.is_empty() {
         (reported.degraded, reported.failures_tolerated) = (true, 0);
     }
@@ -135,7 +139,7 @@ pub fn reported(status: &Status, wrong_addresses: &[WrongAddress]) -> Redundancy
 
 /// The cluster, as the node with this `status` sees it.
 pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) -> Cluster {
-    let redundancy = reported(status, &wrong_addresses);
+    let redundancy = reported(&status.redundancy, &wrong_addresses);
     let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
     let with_plans = |&id: &NodeId| Node {
         fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))

@@ -138,3 +138,15 @@ fn a_rollback_succeeds_only_if_it_was_saved() {
         assert_eq!(done.status.success(), !unsaved, "{done:?}");
     }
 }
+
+/// Bug 974.
+#[test]
+fn a_cluster_with_a_node_that_cannot_save_is_not_redundant() {
+    let folder = tempfile::tempdir().unwrap();
+    for state in ["up", "unsaved"] {
+        let answers = vec![json!("ready"), cluster(&["up", state])];
+        let words = ["wait", "--redundant", "--timeout", "2s"];
+        let done = run(folder.path(), &words, answers, Stdio::piped());
+        assert_eq!(done.status.success(), state == "up", "{done:?}");
+    }
+}

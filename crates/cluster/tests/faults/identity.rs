@@ -394,6 +394,7 @@ fn a_lone_node_starts_only_with_its_line_and_takes_no_second_voter_while_it_has_
         world.run(ms(10_000));
         assert_eq!(world.status(0).voters.len(), voters);
         assert!((0..3).all(|node| world.status(node).ready == (node < voters)));
+        assert!(world.status(0).settled);
         assert_eq!(world.status(0).redundancy.degraded, is_standalone);
     }
 }

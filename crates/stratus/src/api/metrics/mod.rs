@@ -58,7 +58,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
     membership(&mut text, &status, me);
     if let Some(map) = status.map.as_ref().filter(|_| status.has_majority) {
         placement(&mut text, map, me, &peers);
-        let reported = control::nodes::reported(&status, &api.wrong_addresses(map)?);
+        let reported = control::nodes::reported(&status.redundancy, &api.wrong_addresses(map)?);
         redundancy(&mut text, &reported);
         api.outside_metrics(&mut text, map).await?;
     }
@@ -110,7 +110,7 @@ fn links(text: &mut Text, status: &Status, map: &Map, me: NodeId) {
 #[rustfmt::skip]
 fn redundancy(text: &mut Text, redundancy: &Redundancy) {
     text.table(&[
-        ("degraded", redundancy.degraded.into(), "Whether a node is out of service, limited or unable to save, or sessions lack a copy"),
+        ("degraded", redundancy.degraded.into(), "Whether a node is out of service or limited, or sessions lack a copy"),
         ("failures_tolerated", redundancy.failures_tolerated as u64, "How many more nodes may fail at once with no session lost"),
     ]);
 }

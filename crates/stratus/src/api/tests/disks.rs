@@ -13,10 +13,7 @@ async fn a_node_whose_disk_lacks_a_confirmed_change_is_not_up() {
         for n in 0..3 {
             let cluster = bench.serve(nodes::cluster(bench.api(n))).await.unwrap();
             let node = &cluster.nodes[0];
-            assert_eq!(
-                [cluster.degraded, node.state != "up", node.fault.is_some()],
-                [is_full; 3]
-            );
+            assert_eq!([node.state != "up", node.fault.is_some()], [is_full; 2]);
         }
         bench.machines[0].is_disk_full = false;
         bench.run(2).await;
