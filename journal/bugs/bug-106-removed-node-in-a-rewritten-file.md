@@ -1,4 +1,4 @@
-# Open: bug 106, a removed node was believed if a rewritten file named it
+# Bug 106: a removed node was believed if a rewritten file named it
 
 **How it showed.** n3 had been removed. The file was later rewritten without n4, but still had n3. While two nodes waited for a third after a loss of power,
 n3 gave them a configuration of its own, and they took it.
@@ -66,3 +66,6 @@ The file, the certificates and every message can be the same in both. In the sec
 Only something that the operator renews after a removal can tell the two apart, which is the file or the authority.
 
 **Not mended, but now an assumption.** [The cluster's id](../cluster-identity.md) replaced the fix above. An honest removed node has an older record, and changes nothing. A stolen key is now a stated assumption, and can do more than it could.
+
+**Mended again, for every disk that has saved the removal.** [A secret after each removal](../secret-after-removal.md) is back, in a smaller form.
+The test is `a_removed_node_gives_no_record_to_nodes_that_have_saved_its_removal`.

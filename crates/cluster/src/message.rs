@@ -18,6 +18,7 @@ use crate::load::Load;
 use crate::safety::lease::Grant;
 use crate::safety::log::{Packet, Position};
 use crate::safety::record::Record;
+use crate::safety::secrets::Secret;
 use crate::safety::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
 use crate::settings::{Settings, Stamp};
 
@@ -76,6 +77,8 @@ pub(crate) enum Message {
     Pong,
     /// To a node that is no member: "This cluster was created from an earlier record than your disk has."
     Outdated,
+    /// To a member whose hello asks for it.
+    Secret(Secret),
 }
 
 /// The answer to a [`Message::Poll`].
@@ -187,6 +190,7 @@ impl Message {
             | Message::Ping
             | Message::Pong
             | Message::Outdated
+            | Message::Secret(_)
             | Message::PreVote
             | Message::PreVoteReply(_)
             | Message::Nominate { .. } => Lane::Heartbeat,

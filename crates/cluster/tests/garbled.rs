@@ -33,6 +33,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             name: name.into(),
             mac: [0; 6],
             seed,
+            entropy: u128::from(seed).to_le_bytes(),
             cluster: ClusterId(1),
             is_standalone: false,
             disk: Some(DiskFile::create(ClusterId(1), settings.clone()).to_bytes()),

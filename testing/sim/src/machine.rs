@@ -201,6 +201,7 @@ impl Machine {
             name: self.name.clone(),
             mac: self.mac,
             seed,
+            entropy: u128::from(seed).to_le_bytes(),
             cluster: CLUSTER,
             is_standalone: settings.nodes.len() == 1,
             settings,

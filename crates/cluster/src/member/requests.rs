@@ -107,7 +107,7 @@ impl Stage {
         match *self {
             Stage::Unsent | Stage::Sent => false,
             Stage::Saving(stamp) => local.is_saved(state, stamp),
-            Stage::Removing => !state.is_relisting() && local.is_saved(state, state.stamp),
+            Stage::Removing => !state.is_relisting() && local.is_saved(state, state.last_change()),
         }
     }
 }

@@ -34,6 +34,7 @@ pub(super) fn why(local: &Local) -> Option<String> {
         });
     }
     let refusing = names(&|it| hello(it).is_some_and(|it| it.hold == Some(Hold::HasNewer)));
+    let newer = names(&|it| hello(it).is_some_and(|it| it.known > known.stamp));
     let lack = bootstrap::check(known.stamp, voters, |node| survey.answer(node));
     Some(match (survey.hold, lack) {
         (Some(Hold::HasNewer), _) if local.disk.is_unrelated() => format!(
@@ -47,6 +48,11 @@ pub(super) fn why(local: &Local) -> Option<String> {
              this node's `state`, or with --discard-newer"
         ),
         (Some(Hold::Outdated), _) => format!("waits, as {OUTDATED}"),
+        _ if local.disk.has_seen_forgery() && !newer.is_empty() => format!(
+            "refuses the configuration of {newer}, which does not follow from its own, and may have \
+             been forged with a removed node's key; keep removed machines away, and empty the data \
+             folder of whichever node has the wrong configuration"
+        ),
         _ if hears_a_leader => "is joining the cluster".into(),
         (Some(Hold::Superseded), _) => {
             "has been removed, or its name has moved to another address, say the members of its \

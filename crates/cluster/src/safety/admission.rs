@@ -6,7 +6,7 @@
 //!
 //! A disk may be empty, or so old that the nodes which it names have all been replaced. So a node without
 //! a leader takes the call of any node of its cluster. It reads only the hellos of one that it does not
-//! list, unless they show a newer record than its own.
+//! list, unless they show a newer record than its own, and its [secret](super::secrets).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use std::sync::Arc;
 use ids::{MapVersion, NodeId};
 
 use crate::safety::record::Record;
+use crate::safety::secrets::Secret;
 use crate::safety::state::State;
 use crate::settings::Stamp;
 
@@ -42,8 +43,9 @@ pub(crate) struct Admission {
     pub(crate) admitted: Admitted,
     /// The members, who alone are sent a record, and have links on the workers' lanes.
     pub(crate) trusted: Admitted,
-    /// Other callers, for as long as their record is the newer one.
-    informants: BTreeMap<NodeId, Stamp>,
+    /// Other callers, for as long as their record is the newer one, and the secrets that they have shown.
+    informants: BTreeMap<NodeId, (Stamp, Option<Secret>)>,
+    required: Option<Secret>,
     /// What the lists were worked out from.
     basis: Option<Basis>,
 }
@@ -53,7 +55,29 @@ type Basis = (Stamp, Option<(MapVersion, usize)>, bool);
 impl Admission {
     /// Whether all that `node` says is read.
     pub(crate) fn heeds(&self, node: NodeId) -> bool {
-        self.trusted.contains(node) || self.informants.contains_key(&node)
+        self.trusted.contains(node) || self.has_shown_secret(node)
+    }
+
+    fn has_shown_secret(&self, node: NodeId) -> bool {
+        (self.informants.get(&node))
+            .is_some_and(|it| self.required.is_none() || it.1 == self.required)
+    }
+
+    /// The label of the secret that some informant has yet to show.
+    pub(crate) fn wanted_secret(&self) -> Option<u64> {
+        let is_wanted = self.informants().any(|it| !self.has_shown_secret(it));
+        Some(self.required.filter(|_| is_wanted)?.label)
+    }
+
+    pub(crate) fn note_secret(&mut self, node: NodeId, secret: Secret) {
+        self.informants
+            .entry(node)
+            .and_modify(|it| it.1 = Some(secret));
+        self.basis = None;
+    }
+
+    pub(crate) fn is_outdated(&self, known: &Record) -> bool {
+        self.basis.is_none_or(|it| it.0 != known.stamp)
     }
 
     pub(crate) fn informants(&self) -> impl Iterator<Item = NodeId> {
@@ -62,13 +86,15 @@ impl Admission {
 
     /// Notes a hello that shows a newer record.
     pub(crate) fn note_newer(&mut self, node: NodeId, stamp: Stamp) {
-        if !self.trusted.contains(node) && self.informants.insert(node, stamp).is_none() {
-            self.basis = None;
+        if !self.trusted.contains(node) {
+            self.basis.take_if(|_| !self.informants.contains_key(&node));
+            self.informants.entry(node).or_default().0 = stamp;
         }
     }
 
     /// A node that is being removed stays admitted until it has neither work nor a vote.
     pub(crate) fn follow(&mut self, known: &Record, state: Option<&State>, is_led: bool) {
+        self.required = known.secrets.required();
         let members = state.map(|state| (state.map.version, state.roster.all().count()));
         let basis = (known.stamp, members, is_led);
         if self.basis.replace(basis) == Some(basis) {
@@ -79,10 +105,11 @@ impl Admission {
             nodes.extend(state.map.nodes.keys());
             nodes.extend(state.roster.all().map(|(node, _)| node));
         }
-        self.informants.retain(|_, stamp| *stamp > known.stamp);
+        self.informants.retain(|_, it| it.0 > known.stamp);
+        let heeded = BTreeSet::from_iter(self.informants().filter(|&it| self.has_shown_secret(it)));
         // A cluster of one must hear of it, if it has an old file and disk, and has grown since.
         self.admitted = match is_led && !known.voters.is_lone() {
-            true => Admitted::Only(Arc::new(&nodes | &self.informants().collect())),
+            true => Admitted::Only(Arc::new(&nodes | &heeded)),
             false => Admitted::All,
         };
         self.trusted = Admitted::Only(Arc::new(nodes));

@@ -15,12 +15,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Duty;
 use crate::releases::Releases;
 use crate::safety::old_formats::{self, OldRecord};
+use crate::safety::secrets::Secrets;
 use crate::safety::voters::Voters;
 use crate::settings::{Position, Settings, Stamp};
 
 /// Seeds the checksum. A later release may add to the end of this format, and keep the number.
 const FORMAT: u64 = 5;
-/// The same with a [`Duty`] at its end. It is only for a silent cluster, from which no earlier release may start.
+/// The same with a [`Duty`] before the secrets. It is only for a silent cluster, from which no earlier release may start.
 const SILENT_FORMAT: u64 = 6;
 /// Up to here, a number is known to be that of a later format.
 const LAST_FORMAT: u64 = 32;
@@ -49,6 +50,7 @@ pub(crate) struct Record {
     pub(crate) has_removed: bool,
     pub(crate) releases: Releases,
     pub(crate) duty: Duty,
+    pub(crate) secrets: Secrets,
 }
 
 impl Record {
@@ -64,6 +66,7 @@ impl Record {
             has_removed: false,
             releases: Releases::default(),
             duty: Duty::Speaking,
+            secrets: Secrets::default(),
         }
     }
 
@@ -74,6 +77,8 @@ impl Record {
             FORMAT => (Duty::Speaking, rest),
             _ => postcard::take_from_bytes(rest)?,
         };
+        let (secrets, rest) =
+            postcard::take_from_bytes(rest).unwrap_or((Secrets::none_yet(stamp), rest));
         Ok((
             Record {
                 identity,
@@ -85,6 +90,7 @@ impl Record {
                 has_removed,
                 releases,
                 duty,
+                secrets,
             },
             rest,
         ))
@@ -218,9 +224,12 @@ impl DiskFile {
     pub fn to_bytes(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(&self.record).expect("a record is plain data");
         // `Duty::Speaking` is one byte, and without it earlier releases can read the rest.
-        let format = match bytes.pop_if(|_| self.record.duty == Duty::Speaking) {
-            Some(_) => FORMAT,
-            None => SILENT_FORMAT,
+        let format = if self.record.duty == Duty::Speaking {
+            let secrets = postcard::to_stdvec(&self.record.secrets).expect("they are plain data");
+            bytes.remove(bytes.len() - secrets.len() - 1);
+            FORMAT
+        } else {
+            SILENT_FORMAT
         };
         bytes.extend(xxh3_64_with_seed(&bytes, format).to_le_bytes());
         bytes.into()
@@ -253,6 +262,11 @@ impl DiskFile {
     /// Its cluster. None if it is from before clusters had ids.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.record.identity.cluster
+    }
+
+    /// Whether its cluster answers peers, unlike a shadow or one that has handed its sessions over.
+    pub fn speaks(&self) -> bool {
+        self.record.duty.speaks()
     }
 
     /// The configuration.

@@ -48,3 +48,37 @@ fn a_node_that_was_cut_off_while_others_were_added_follows_one_of_them() {
         world.settle();
     }
 }
+
+/// A record with this cluster's id and a higher rank, in which n3 is a member.
+fn forged_record() -> Option<bytes::Bytes> {
+    let mut world = World::running(7, 2);
+    for nodes in [6, 5, 4] {
+        world.configure(0, settings(0..nodes, "forged")).unwrap();
+    }
+    world.machines[3].disk.clone()
+}
+
+/// Bug 106. A node with an empty disk cannot tell the forgery, but must not pass it on.
+#[test]
+fn a_removed_node_gives_no_record_to_nodes_that_have_saved_its_removal() {
+    for is_empty in [false, true] {
+        let mut world = World::running(4, 1);
+        world.configure(0, settings(0..3, "true")).unwrap();
+        world.run(ms(10_000));
+        (0..4).for_each(|node| world.kill(node));
+        world.machines[3].disk = forged_record();
+        world.machines[0].disk.take_if(|_| is_empty);
+        for nodes in [[0, 3], [1, 2]] {
+            nodes.into_iter().for_each(|node| world.start(node));
+            world.run(ms(10_000));
+        }
+        assert!((1..3).all(|node| world.status(node).settings.text == "true"));
+        if is_empty {
+            assert!(world.status(1).waiting.unwrap().contains("forged"));
+            world.kill(3);
+            world.start(0);
+            world.run(ms(10_000));
+        }
+        assert!((0..3).all(|it| world.has_lease(it) && world.map(it).settings.text == "true"));
+    }
+}

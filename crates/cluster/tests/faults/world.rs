@@ -185,10 +185,12 @@ impl World {
             self.machines[node].disk =
                 Some(DiskFile::create(FIRST_CLUSTER, self.file.clone()).to_bytes());
         }
+        let seed: u64 = self.rng.random();
         let setup = Setup {
             name: format!("n{node}"),
             mac: [2, 0, 0, 0, 0, node as u8],
-            seed: self.rng.random(),
+            seed,
+            entropy: u128::from(seed).to_le_bytes(),
             cluster: self.cluster_of(node),
             is_standalone: self.file.nodes.len() == 1,
             settings: self.file.clone(),

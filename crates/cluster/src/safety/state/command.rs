@@ -12,6 +12,7 @@ use super::reports::Report;
 use crate::change::{Change, Ticket};
 use crate::health::Fault;
 use crate::map::{Content, Holder, Map};
+use crate::safety::secrets::Secret;
 use crate::safety::voters::List;
 use crate::settings::Stamp;
 
@@ -72,6 +73,10 @@ pub(crate) enum Command {
         incarnation: Incarnation,
         is_heard: bool,
     },
+    /// Adds a secret to the record, now that all removed nodes have left.
+    AddSecret(Secret),
+    /// A majority has saved that secret.
+    SecretSaved,
 }
 
 /// What the leader gives a long time to return.

@@ -332,6 +332,7 @@ impl LazyRedundancy {
             lost: Default::default(),
             voters: state.voters.clone(),
             releases: Default::default(),
+            secrets: Default::default(),
             ..*state
         };
         LazyRedundancy(Arc::new(LazyLock::new(Box::new(move || {

@@ -148,6 +148,7 @@ impl Bench {
             name: name.clone(),
             mac,
             seed,
+            entropy: u128::from(seed).to_le_bytes(),
             cluster,
             is_standalone: config.is_standalone,
             settings: node::settings(&config),
