@@ -88,6 +88,37 @@ impl Config {
         })
     }
 
+    /// This configuration with the zone, interface, gateways and their pins that `file` gives to these nodes.
+    pub fn with_machines(&self, file: &Config, names: &[String]) -> Result<Config, Error> {
+        self.edit(|document| {
+            let mut pins = Vec::new();
+            for entry in node_entries(document)? {
+                let old = self.node(entry.get("name")?.as_str()?)?;
+                let Some(new) = file.node(&old.name).filter(|it| names.contains(&it.name)) else {
+                    continue;
+                };
+                match &new.zone {
+                    Some(zone) => entry.insert("zone", value(zone)),
+                    None => entry.remove("zone"),
+                };
+                if new.interface != old.interface {
+                    entry.insert("interface", value(&new.interface));
+                }
+                if new.gateways != old.gateways {
+                    let list = Array::from_iter(new.gateways.iter().map(IpAddr::to_string));
+                    entry.insert("gateways", value(list));
+                }
+                let pinned = file.steering.gateway_macs.iter();
+                pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
+            }
+            for (gateway, mac) in pins {
+                let mac = mac.map(|it| format!("{it:02x}")).join(":");
+                document["steering"]["gateway_macs"][gateway.to_string()] = value(mac);
+            }
+            drop_unused_pins(document)
+        })
+    }
+
     /// This configuration with `peer` kept down, and told `message`, which may be empty.
     pub fn with_peer_disabled(&self, peer: IpAddr, message: &str) -> Result<Config, Error> {
         if self.peers.get(peer).is_none() {

@@ -7,11 +7,13 @@ use config::{Config, NodeAddresses};
 use crate::history::{Entry, History, confirmed_text, former_nodes};
 
 /// The saved configuration and version with which a new cluster goes on `without` some nodes, and with others `moved`.
+/// Those that have moved to other machines get the rest of their place in the network from the `file`.
 pub fn carry_on(
     saved: &Settings,
     mut version: u64,
     without: &[String],
     moved: &[NodeAddresses],
+    file: impl FnOnce() -> Result<Config, config::Error>,
     entry: impl Fn(String) -> Entry,
 ) -> anyhow::Result<(Settings, u64)> {
     let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
@@ -64,12 +66,17 @@ pub fn carry_on(
     }
     if !moved.is_empty() {
         let comment = "restored with the nodes' addresses from the file";
-        change(
-            &config,
-            &config.with_addresses(moved)?,
-            comment.into(),
-            false,
-        );
+        let is_elsewhere = |new: &&NodeAddresses| {
+            config
+                .node(&new.name)
+                .is_some_and(|old| old.address.ip() != new.address.ip())
+        };
+        let elsewhere = Vec::from_iter(moved.iter().filter(is_elsewhere).map(|it| it.name.clone()));
+        let mut new = config.with_addresses(moved)?;
+        if !elsewhere.is_empty() {
+            new = new.with_machines(&file()?, &elsewhere)?;
+        }
+        change(&config, &new, comment.into(), false);
     }
     Ok((settings, version))
 }
@@ -81,7 +88,14 @@ mod tests {
     #[test]
     fn it_removes_the_named_nodes_once_and_refuses_an_unknown_name() {
         let without = |saved: &Settings, version, name: &str| {
-            carry_on(saved, version, &[name.to_owned()], &[], |_| Entry::at(0))
+            carry_on(
+                saved,
+                version,
+                &[name.to_owned()],
+                &[],
+                || unreachable!(),
+                |_| Entry::at(0),
+            )
         };
         let saved = node::settings(&Config::parse(&crate::file(4)).unwrap());
         let (smaller, version) = without(&saved, 1, "n3").unwrap();

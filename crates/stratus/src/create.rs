@@ -21,6 +21,7 @@ use control::recovery::carry_on;
 use serde::Serialize;
 
 use crate::disk::{self, DataDir};
+use crate::doctor::Segment;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,6 +46,8 @@ pub(crate) struct Created {
     pub(crate) version: u64,
     /// The nodes whose addresses come from the file, as the backup has others.
     pub(crate) readdressed: Vec<String>,
+    /// It answers no peer until an upgrade, or `stratus upgrade force`.
+    pub(crate) silent: bool,
 }
 
 pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
@@ -86,6 +89,10 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
             state.display()
         );
     }
+    let is_silent = order.is_shadow || !first.speaks();
+    if !is_silent {
+        require_unserved(&Config::parse(&first.settings().text)?, &order.node)?;
+    }
     let text = config::with_identity(&text, id, nodes.len() == 1)?;
     rewrite(file, &text).with_context(|| format!("cannot write the id into {}", file.display()))?;
     if order.from.is_none() {
@@ -110,6 +117,7 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         nodes,
         version: first.version(),
         readdressed,
+        silent: is_silent,
     })
 }
 
@@ -152,6 +160,13 @@ fn successor(
     // is up to date, whereas its file need not be right about the other nodes.
     let own = disk::state_in(&order.data_dir).canonicalize().ok();
     let is_backup = own.is_none() || source.canonicalize().ok() != own;
+    ensure!(
+        old.speaks() || order.is_shadow || !is_backup,
+        "{} is the state of a silent cluster, a shadow or one that has handed its sessions over, and \
+         may lack later changes; restore a backup of the cluster that spoke, or if there is none, \
+         add --shadow, and run `stratus upgrade force` once the nodes run",
+        source.display()
+    );
     let mut moved = moved_since(&old.settings().text, file);
     moved.retain(|it| is_backup && !without.contains(&it.name));
     refuse_outdated(file, &moved, &old)?;
@@ -160,6 +175,7 @@ fn successor(
         old.version(),
         &without,
         &moved,
+        || Config::load_old(&order.file, usize::MAX),
         crate::clock::history_entry,
     )?;
     // Whatever `config show` prints, also after a rollback, can then be given to a node.
@@ -184,6 +200,21 @@ fn successor(
     require_stopped(&known, &staying)?;
     let first = old.successor(id, begin_history(settings, rand::random()), version);
     Ok((first, moved.into_iter().map(|it| it.name).collect()))
+}
+
+/// A cluster announces its ingress addresses several times a second. Only a user who may run a node can
+/// listen for that, and only on a machine that has the node's interface.
+fn require_unserved(config: &Config, name: &str) -> anyhow::Result<()> {
+    let segment = config
+        .node(name)
+        .and_then(|it| Segment::open(&it.interface).ok());
+    match segment.and_then(|it| it.hear_announcement(&config.doors())) {
+        None => Ok(()),
+        Some((address, mac)) => bail!(
+            "{mac} is serving {address}, and a second cluster would end its sessions; stop that \
+             cluster first, or to take its sessions over, create this one with --shadow"
+        ),
+    }
 }
 
 /// The nodes of a configuration that was read from `source`.
@@ -332,6 +363,56 @@ mod tests {
             let nodes = config::nodes_of(&saved.settings().text).unwrap();
             assert!(nodes.iter().map(|it| it.1.port()).eq([1, port]));
         }
+    }
+
+    /// Bug 987.
+    #[test]
+    fn a_node_on_another_machine_gets_its_place_in_the_network_from_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        let text = fs::read_to_string(&order.file).unwrap();
+        let in_rack = |n: u8| {
+            format!(
+                "steering.gateway_macs.'10.0.{n}.1' = '02:00:00:00:00:0{n}'\n{text}[[node]]\nname = 'n3'\n\
+                 address = '127.0.{n}.4:1'\ngateways = ['10.0.{n}.1']\nzone = 'z{n}'\ninterface = 'e{n}'"
+            )
+        };
+        fs::write(&order.file, in_rack(1)).unwrap();
+        create(&order).unwrap();
+        let backup = order.from.insert(folder.path().join("backup"));
+        fs::copy(disk::state_in(&order.data_dir), backup).unwrap();
+        fs::write(&order.file, in_rack(2)).unwrap();
+        create(&order).unwrap();
+        let saved = DataDir::peek(&order.data_dir).unwrap();
+        let [saved, file] = [&saved.settings().text, &in_rack(2)].map(|text| {
+            let Config {
+                mut nodes,
+                steering,
+                ..
+            } = Config::parse(text).unwrap();
+            let node = nodes.pop().unwrap();
+            (
+                node.gateways,
+                node.zone,
+                node.interface,
+                steering.gateway_macs,
+            )
+        });
+        assert_eq!(saved, file);
+    }
+
+    /// Bug 997.
+    #[test]
+    fn the_backup_of_a_silent_cluster_is_restored_only_as_a_shadow() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        order.is_shadow = true;
+        create(&order).unwrap();
+        let backup = order.from.insert(folder.path().join("backup"));
+        fs::copy(disk::state_in(&order.data_dir), backup).unwrap();
+        create(&order).unwrap();
+        order.is_shadow = false;
+        assert!(error(&order).contains("silent"));
     }
 
     /// Bug 810.

@@ -24,6 +24,8 @@ pub struct Tester {
 pub enum Heard {
     /// This MAC answers for this address.
     Neighbour(IpAddr, Mac),
+    /// This MAC tells the whole segment that it has this address.
+    Announcement(IpAddr, Mac),
     /// Something of ours for this address has come here, from this MAC.
     Packet(IpAddr, Mac),
     /// A bundle has come from this MAC.
@@ -81,11 +83,13 @@ impl Tester {
 
     /// None for a frame that is for another MAC, or no part of this test.
     pub fn read(&self, frame: &[u8]) -> Option<Heard> {
-        let arrival = Arrival::parse(frame).filter(|it| it.hop.to == self.mac)?;
-        let from = arrival.hop.from;
+        let arrival = Arrival::parse(frame)?;
+        let (from, is_for_us) = (arrival.hop.from, arrival.hop.to == self.mac);
         let is_marked = |body: &[u8], at| {
-            body.get(at..)
-                .is_some_and(|it: &[u8]| it.starts_with(&self.mark))
+            is_for_us
+                && body
+                    .get(at..)
+                    .is_some_and(|it: &[u8]| it.starts_with(&self.mark))
         };
         let discovery = match arrival.ether_type {
             ETHER_TYPE_BUNDLE => return is_marked(arrival.body, 1).then_some(Heard::Bundle(from)),
@@ -99,6 +103,12 @@ impl Tester {
                 ndp::parse(&datagram, from)?
             }
         };
-        (discovery.asks_for.is_none()).then_some(Heard::Neighbour(discovery.address, discovery.mac))
+        let (address, mac) = (discovery.address, discovery.mac);
+        let is_for_all = arrival.hop.to.is_multicast();
+        match discovery.asks_for {
+            None if is_for_us => Some(Heard::Neighbour(address, mac)),
+            asked => (is_for_all && asked.is_none_or(|it| it == address))
+                .then_some(Heard::Announcement(address, mac)),
+        }
     }
 }

@@ -444,7 +444,7 @@ pub(super) enum Cluster {
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', requires = "from")]
         without: Vec<String>,
         /// Send nothing to peers until `stratus upgrade run` hands over another cluster's sessions
-        #[arg(long, conflicts_with = "from")]
+        #[arg(long)]
         shadow: bool,
     },
     /// Stop every node, with or without a majority. Every session ends

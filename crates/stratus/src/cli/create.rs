@@ -50,6 +50,7 @@ fn text(
         nodes,
         version,
         readdressed,
+        silent,
     }: &Created,
     order: &Order,
 ) -> String {
@@ -63,13 +64,18 @@ fn text(
              one of them runs.\n"
         ),
     };
-    if order.from.is_some() {
+    if *silent && order.from.is_some() {
+        text += "The cluster is silent, and answers no peer. If no other cluster speaks, run `stratus \
+                 upgrade force` once the nodes run.\n";
+    }
+    if order.from.is_some() && order.survivors.is_empty() {
         text += "If a node that you still have is missing from that list, start nothing: its disk may \
                  be newer, so repeat the command there.\n";
     }
     if !readdressed.is_empty() {
         text += &format!(
-            "The backup has other addresses for {}. The cluster uses those in {file}.\n",
+            "The backup has other addresses for {}. The cluster uses those in {file}, and for a node with \
+             another IP address also its `zone`, `interface` and `gateways`.\n",
             readdressed.join(", ")
         );
     }

@@ -24,6 +24,7 @@ async fn a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_dra
             old.version(),
             &gone,
             &[],
+            || unreachable!(),
             crate::clock::history_entry,
         )
         .unwrap();
