@@ -55,7 +55,10 @@ impl Mistake {
         if let Some(at) = value_of_unknown_key(&excerpt) {
             excerpt.replace_range(at.., HIDDEN);
         }
-        if continues_a_value(text, start) || may_end_a_password(&text[..start], &excerpt) {
+        if continues_a_value(text, start)
+            || is_among_passwords(&text[..start])
+            || may_end_a_password(&text[..start], &excerpt)
+        {
             excerpt = HIDDEN.to_owned();
         }
         Error(Box::new(Details {
@@ -149,6 +152,28 @@ fn continues_a_value(text: &str, start: usize) -> bool {
     false
 }
 
+/// Whether a list or an inline table is still open that began after a key like `password`.
+fn is_among_passwords(above: &str) -> bool {
+    use TokenKind::{LeftCurlyBracket, LeftSquareBracket, RightCurlyBracket, RightSquareBracket};
+    let (mut depth, mut before) = (0_usize, ["", ""]);
+    let tokens = Source::new(above).lex();
+    for token in tokens.filter(|it| {
+        !matches!(
+            it.kind(),
+            TokenKind::Comment | TokenKind::Newline | TokenKind::Whitespace
+        )
+    }) {
+        let follows_key = before[1] == "=" && before[0].to_ascii_lowercase().contains("pass");
+        match token.kind() {
+            LeftSquareBracket | LeftCurlyBracket if depth > 0 || follows_key => depth += 1,
+            RightSquareBracket | RightCurlyBracket => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        before = [before[1], &above[token.span().start()..token.span().end()]];
+    }
+    depth > 0
+}
+
 /// The tokens cannot tell that if its key is commented out, or a line has been broken inside it.
 fn may_end_a_password(above: &str, line: &str) -> bool {
     let last = above.trim_end().lines().last().unwrap_or_default();
@@ -188,6 +213,8 @@ fn no_excerpt_shows_a_value_whose_key_is_on_an_earlier_line() {
     };
     for text in [
         "password =\n'hunter2'",
+        "password = [\n'hunter1',\n'hunter2'",
+        "passwords = [\n{ id = 1 },\n\n['hunter2']]",
         "a = { # password =\n\n'hunter2', b = 2 }",
         "password = 'correct horse\n hunter2'",
         "a = { password = # changed\n\n 'hunter2', b = 2 }",

@@ -32,7 +32,12 @@ impl OwnFile {
     /// would take more than `room_bytes`.
     pub fn read(path: &Path, name: &str, room_bytes: usize) -> OwnFile {
         let fits = |text: &String| Footprint::of_text(text).peak_bytes() <= room_bytes;
-        let text = (std::fs::read_to_string(path).ok().filter(fits)).unwrap_or_default();
+        let text = std::fs::read(path).map(|it| String::from_utf8_lossy(&it).into_owned());
+        let mut text = text.ok().filter(fits).unwrap_or_default();
+        let is_valid = DeTable::parse(&text).is_ok();
+        if !is_valid {
+            text = sound_sections(&text);
+        }
         let (file, errors) = DeTable::parse_recoverable(&text);
         let as_str = |it: &Spanned<DeValue>| it.get_ref().as_str().map(str::to_owned);
         let nodes = file
@@ -54,7 +59,7 @@ impl OwnFile {
         let is_whole = entry
             .is_some_and(|it| file::Node::deserialize(ValueDeserializer::from(it.clone())).is_ok());
         let entry = entry.filter(|it| is_sound(it)).map(Spanned::get_ref);
-        let cluster = sound("cluster").filter(|_| errors.is_empty());
+        let cluster = sound("cluster").filter(|_| is_valid);
         let cluster =
             cluster.and_then(|it| Cluster::deserialize(ValueDeserializer::from(it.clone())).ok());
         let default = cluster.map(|_| DEFAULT_CERTIFICATES.to_owned());
@@ -79,7 +84,7 @@ impl OwnFile {
             is_whole,
             is_standalone: match within("cluster", "standalone") {
                 Some(it) => it.get_ref().as_bool(),
-                None => (errors.is_empty() && !text.is_empty()).then_some(false),
+                None => (is_valid && !text.is_empty()).then_some(false),
             },
             certificates: within("cluster", "certificates")
                 .and_then(as_str)
@@ -176,6 +181,29 @@ fn statements(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// The text without those sections that are no TOML by themselves, as an open bracket hides all later headings.
+/// What stands before the first heading stays if it has the cluster's keys.
+fn sound_sections(text: &str) -> String {
+    let mut sections = vec![String::new()];
+    for line in text.split_inclusive('\n') {
+        match sections.last_mut() {
+            Some(last) if !line.trim_start().starts_with('[') => last.push_str(line),
+            _ => sections.push(line.to_owned()),
+        }
+    }
+    let stays = |(at, section): &(usize, String)| {
+        let (table, errors) = DeTable::parse_recoverable(section);
+        errors.is_empty() || *at == 0 && table.get_ref().contains_key("cluster")
+    };
+    String::from_iter(
+        sections
+            .into_iter()
+            .enumerate()
+            .filter(stays)
+            .map(|it| it.1),
+    )
+}
+
 /// Where a table stands. One with a heading reaches to the next heading.
 fn extent(table: &Spanned<DeValue>, text: &str) -> std::ops::RangeInclusive<usize> {
     let span = table.span();
@@ -235,4 +263,21 @@ fn a_file_that_breaks_off_anywhere_is_read_as_far_as_it_goes() {
         "é"
     );
     std::fs::remove_file(path).unwrap();
+}
+
+/// Bug 1122.
+#[test]
+fn a_mistake_hides_no_later_table() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let rest = b"\n[cluster]\nstandalone = true\n[[node]]\nname = 'a'\naddress = '10.0.0.1:1'\ninterface = 'e'";
+    for mistake in [
+        &b"# Z\xfcrich"[..],
+        b"a = [1",
+        b"[steering]\ngateways = ['::1'",
+        b"[g]\n<<<<<<< HEAD\na = {\n=======",
+    ] {
+        std::fs::write(&file, [mistake, rest].concat()).unwrap();
+        let read = OwnFile::read(file.path(), "a", usize::MAX);
+        assert!(read.is_standalone == Some(true) && read.own.is_some());
+    }
 }

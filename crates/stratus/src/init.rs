@@ -130,7 +130,8 @@ fn rename(new: &Path, path: &Path) -> anyhow::Result<()> {
         "{} is in the way",
         path.display()
     );
-    fs::rename(new, path).with_context(|| format!("cannot write {}", path.display()))?;
+    (fs::rename(new, path).and_then(|()| crate::disk::sync_name(path)))
+        .with_context(|| format!("cannot write {}", path.display()))?;
     say(&format!("Wrote {}", path.display()));
     Ok(())
 }
@@ -176,7 +177,8 @@ fn write_new(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
         // The next run would take what is there for whole.
         let written = file
             .write_all(text.as_bytes())
-            .and_then(|()| file.sync_all());
+            .and_then(|()| file.sync_all())
+            .and_then(|()| crate::disk::sync_name(path));
         written.inspect_err(|_| _ = fs::remove_file(path))
     };
     write().with_context(|| format!("cannot write {}", path.display()))

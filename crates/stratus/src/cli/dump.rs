@@ -40,7 +40,8 @@ impl Part {
 
     fn finish(self, target: &Path) -> io::Result<()> {
         self.file.sync_all()?;
-        std::fs::rename(&self.path, target)
+        std::fs::rename(&self.path, target)?;
+        crate::disk::sync_name(target)
     }
 }
 
@@ -59,9 +60,13 @@ fn is_at(file: &File, path: &Path) -> bool {
 
 /// A link is followed. A pipe, a device or an open descriptor is written to as it is.
 fn is_replaced(path: &Path) -> bool {
-    let folder = path.parent().and_then(|it| it.canonicalize().ok());
+    /// As many as Linux follows.
+    const MOST_LINKS: usize = 40;
+    let follow = |it: &PathBuf| Some(it.parent()?.join(it.read_link().ok()?));
+    let names = std::iter::successors(Some(path.to_owned()), follow).take(MOST_LINKS);
+    let mut folders = names.filter_map(|it| it.parent()?.canonicalize().ok());
     let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-    !folder.is_some_and(|it| it.starts_with("/proc"))
+    !folders.any(|it| it.starts_with("/proc"))
         && !target.symlink_metadata().is_ok_and(|it| !it.is_file())
 }
 
@@ -121,4 +126,9 @@ fn a_file_that_is_named_by_its_descriptor_is_not_replaced() {
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
     assert!(is_replaced(file.path()));
     assert!(!is_replaced(format!("/dev/fd/{descriptor}").as_ref()));
+    // As /dev/stderr is.
+    let folder = tempfile::tempdir().unwrap();
+    let link = folder.path().join("link");
+    std::os::unix::fs::symlink(format!("/proc/self/fd/{descriptor}"), &link).unwrap();
+    assert!(!is_replaced(&link));
 }

@@ -1,14 +1,15 @@
 //! Mutual TLS. The cluster's own authority signs each node's certificate, which names that node.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use rustls::{
     CipherSuite, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
     crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
+    time_provider::TimeProvider,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -67,6 +68,20 @@ pub(crate) fn identity(
     Ok((certificate, read(folder, &format!("{node}.key"))?))
 }
 
+/// The time of day, unless that is before 1975, from when our certificates are valid. A machine with a flat
+/// battery starts in 1970, and may reach no time server until there are routes.
+#[derive(Debug)]
+struct Clock;
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        const VALID_FROM: Duration = Duration::from_secs(157_766_400);
+        Some(UnixTime::since_unix_epoch(
+            crate::clock::unix_time().max(VALID_FROM),
+        ))
+    }
+}
+
 /// A node's credentials, ready for both ends of a connection.
 #[derive(Clone)]
 pub(crate) struct Tls {
@@ -98,14 +113,14 @@ impl Tls {
     pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
         let (roots, (certificate, key)) = (authorities(folder)?, identity(folder, node)?);
         let (roots, provider) = (Arc::new(roots), provider());
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Clock))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
             .with_context(|| format!("{node}.key does not fit {node}.pem"))?;
         client.resumption = Resumption::disabled();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(Clock))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], key)?;
