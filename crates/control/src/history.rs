@@ -255,8 +255,12 @@ pub fn taken_over(
 ) -> anyhow::Result<Settings> {
     use anyhow::Context;
     let history = History::decode(&theirs.history);
+    let own_history = History::decode(&own.history);
     anyhow::ensure!(
-        history.confirm_within_s.is_none(),
+        history
+            .confirm_within_s
+            .or(own_history.confirm_within_s)
+            .is_none(),
         "a change of the configuration has yet to be confirmed"
     );
     let ours = config::with_cluster_of("", &own.text)
@@ -269,12 +273,7 @@ pub fn taken_over(
     let revision = entry.revision(version + 1);
     let mut history = history.after_repeat(theirs.version, entry);
     history.revision = Some(revision);
-    let History {
-        former,
-        has_all_former,
-        ..
-    } = History::decode(&own.history);
-    (history.former, history.has_all_former) = (former, has_all_former);
+    (history.former, history.has_all_former) = (own_history.former, own_history.has_all_former);
     for (_, text) in history.earlier.iter_mut().filter(|it| !it.1.is_empty()) {
         *text = with_our_nodes(text)?;
     }
@@ -341,6 +340,21 @@ mod tests {
             }
             assert_eq!(former_nodes(saved)[0].0, "n3", "{name}");
         }
+    }
+
+    /// Bug 999.
+    #[test]
+    fn a_cluster_takes_nothing_over_while_its_own_change_is_unconfirmed() {
+        let mut own = node::settings(&Config::parse(&crate::file(3)).unwrap());
+        let theirs = handover::Configuration {
+            text: crate::file(3),
+            ..Default::default()
+        };
+        assert!(taken_over(&own, 1, &theirs, Entry::at(0)).is_ok());
+        let mut history = History::decode("");
+        history.confirm_within_s = Some(60);
+        own.history = history.encode();
+        assert!(taken_over(&own, 1, &theirs, Entry::at(0)).is_err());
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! `handover.proto` is the specification. This crate depends on no other of ours, so that no change
 //! of their types can change it.
 
+pub mod facts;
+
 use std::str::FromStr;
 
 #[allow(missing_docs, clippy::large_enum_variant)]

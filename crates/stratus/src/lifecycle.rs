@@ -212,17 +212,20 @@ pub(crate) fn restart() -> anyhow::Error {
 }
 
 /// Serves on, for however long it takes, until leaving costs no session.
-async fn leave(handle: &Handle) {
+pub(crate) async fn leave(handle: &Handle) {
     let me = NodeId::of(&handle.name);
     let ask = || tokio::spawn(ask_to_leave(handle.clone()));
     let (mut asking, mut said) = (ask(), String::new());
-    let (asked, mut last_served) = (Instant::now(), Instant::now());
+    let (asked, mut last_served, mut last_spoke) = (Instant::now(), Instant::now(), None);
     loop {
         sleep(crate::handle::STATUS_POLL).await;
         let Ok(status) = handle.status().await else {
             continue;
         };
-        if (status.map.as_ref()).is_some_and(|it| is_of_no_use(it, asked)) {
+        if status.map.as_ref().is_some_and(|it| it.duty.speaks()) {
+            last_spoke = Some(Instant::now());
+        }
+        if (status.map.as_ref()).is_some_and(|it| is_of_no_use(it, asked, last_spoke)) {
             return info!("stopping at once, as this cluster is silent");
         }
         if status.settings.nodes.len() == 1 {
@@ -265,11 +268,12 @@ async fn leave(handle: &Handle) {
 }
 
 /// The cluster that has been given the sessions may still have to ask whether that is so.
-fn is_of_no_use(map: &cluster::Map, asked: Instant) -> bool {
+fn is_of_no_use(map: &cluster::Map, asked: Instant, last_spoke: Option<Instant>) -> bool {
     match map.duty {
         cluster::Duty::Shadow => true,
         cluster::Duty::Released(_) => {
-            !map.has_sessions() || asked.elapsed() >= crate::upgrade::FORGET_AFTER
+            let released = last_spoke.or(map.has_sessions().then_some(asked));
+            released.is_none_or(|it| it.elapsed() >= crate::upgrade::FORGET_AFTER)
         }
         _ => false,
     }

@@ -53,16 +53,29 @@ impl Worker {
         self.with_table(|table| Arc::clone(table.facts()))
     }
 
-    /// Whether this thread's shards go by all the facts that the configuration asks for.
-    pub fn has_facts(&self) -> bool {
-        let Some(deciding) = &self.deciding else {
-            return true;
+    /// The [kinds](handover::facts) that the configuration asks for, each with whether this thread's shards go by it.
+    pub fn wanted_facts(&self) -> Vec<(&'static str, bool)> {
+        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, ROAS};
+        let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
+        let Some(((view, decider), facts)) = decider.zip(self.facts()) else {
+            return vec![(APPLIED, false)];
         };
-        (deciding.stage.decider().zip(self.facts())).is_some_and(|((view, decider), facts)| {
-            (view.config.rpki.is_none() || facts.roa_state() == RoaState::Loaded)
-                && (!view.config.learns_igp() || facts.igp_prefixes().is_some())
-                && decider.shards.goes_by(&facts)
-        })
+        let mut kinds = vec![(APPLIED, decider.shards.goes_by(&facts))];
+        if view.config.rpki.is_some() {
+            kinds.push((ROAS, facts.roa_state() == RoaState::Loaded));
+        }
+        if view.config.learns_igp() {
+            let has_costs = facts.igp_prefixes().is_some();
+            kinds.push((COSTS, has_costs));
+            // A silent cluster has heard nothing of the IGP between two upgrades.
+            if has_costs && !view.map.duty.speaks() {
+                kinds.push((
+                    CURRENT_COSTS,
+                    facts.cost_summary().is_some_and(|it| it.frozen.is_none()),
+                ));
+            }
+        }
+        kinds
     }
 
     /// None unless this node is the one to fetch them.

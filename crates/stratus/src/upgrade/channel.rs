@@ -36,6 +36,15 @@ pub(super) async fn receive<M: Message + Default>(
     Ok(M::decode(bytes::Bytes::from(bytes))?)
 }
 
+/// Each node's name with its address, and then with its second address.
+pub(super) fn addresses_of(nodes: &[handover::Node]) -> Result<Vec<(String, SocketAddr)>> {
+    let each = nodes.iter().flat_map(|node| {
+        let both = [&node.address].into_iter().chain(&node.second_address);
+        both.map(|it| Ok((node.name.clone(), handover::parse(it)?)))
+    });
+    each.collect()
+}
+
 /// The calling end.
 pub(super) struct Client {
     pub(super) name: String,

@@ -113,7 +113,10 @@ impl Api {
         in_force: &Config,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
-        let kept = kept_by_rollback(in_force, &earlier, &lock(&self.handle.listening));
+        // A node that is out of service may have left the address on which it was last heard.
+        let (map, mut listening) = (self.view().await?.map, lock(&self.handle.listening).clone());
+        listening.retain(|name, _| map.tenure(NodeId::of(name)).is_some());
+        let kept = kept_by_rollback(in_force, &earlier, &listening);
         let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
         if kept.is_empty() {
             return Ok((earlier, names));
@@ -134,6 +137,7 @@ impl Api {
 
     /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
     async fn keep(&self, old: &Running) -> Reply<Outcome> {
+        self.require_speaking().await?;
         old.require_confirmed()?;
         self.handle.submit(Change::CheckDisks).await??;
         match self.in_force().await?.version {
@@ -235,6 +239,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             Err(Failure(_, why)) => outcome.not_tried = Some(why),
         }
         return Ok(outcome);
+    }
+    if new.text() == old.config.text() {
+        api.require_speaking().await?;
     }
     let terms = old.terms(&asked, &new)?;
     let comment = printable_comment(&asked.comment.unwrap_or(comment));

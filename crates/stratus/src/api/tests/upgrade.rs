@@ -51,3 +51,37 @@ async fn an_offer_lasts_only_as_long_as_its_command() {
         [offered.clone(), offered, Duty::Speaking]
     );
 }
+
+async fn release(bench: &mut Bench) {
+    let pause = DutyStep::Pause {
+        round: 0,
+        longest_ms: 1000,
+        settings_version: 1,
+    };
+    step(bench, pause).await;
+    step(bench, DutyStep::Release(0)).await;
+}
+
+/// Bug 998.
+#[tokio::test(start_paused = true)]
+async fn a_silent_cluster_confirms_no_change_although_its_own_text_has_it() {
+    let mut bench = offered(1).await;
+    release(&mut bench).await;
+    let enable = configuration::edits::enable(bench.api(0), Path([10, 1, 0, 1].into()));
+    assert!(error(bench.serve(enable).await).contains("silent"));
+    assert!(error(bench.serve(apply(bench.api(0), &file(1), None)).await).contains("silent"));
+}
+
+/// Bug 1126.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_long_waited_to_stop_stays_until_its_release_can_be_learned() {
+    let mut bench = offered(2).await;
+    let handle = bench.api(1).handle.clone();
+    let leaving = tokio::spawn(async move { crate::lifecycle::leave(&handle).await });
+    bench.run(15).await;
+    release(&mut bench).await;
+    bench.run(8).await;
+    assert!(!leaving.is_finished());
+    bench.run(3).await;
+    assert!(leaving.is_finished());
+}

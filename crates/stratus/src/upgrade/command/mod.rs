@@ -288,11 +288,9 @@ impl Upgrade<'_> {
 
     async fn require_facts(&mut self) -> Result<()> {
         self.refresh().await?;
-        match self.new.status.lacks_facts && !self.old.status.lacks_facts {
-            true => Err(self.new.blame(failed(
-                "it has yet to get its ROAs, or to learn the IGP's costs",
-            ))),
-            false => Ok(()),
+        match handover::facts::awaited(&self.old.status, &self.new.status) {
+            Some(kind) => Err(self.new.blame(failed(format!("it has yet to get {kind}")))),
+            None => Ok(()),
         }
     }
 

@@ -7,7 +7,10 @@ use futures_util::future::join_all;
 use handover::{Error, Reply, Result, Status, Step, parse, request::Question, step::Kind};
 use tokio::time::Instant;
 
-use crate::{links::Tls, upgrade::channel::Client};
+use crate::{
+    links::Tls,
+    upgrade::channel::{Client, addresses_of},
+};
 
 /// Longer than a node waits for anything.
 const LONGEST_ANSWER: Duration = Duration::from_secs(20);
@@ -41,10 +44,14 @@ impl Side {
         let config = config::Config::load_old(file, usize::MAX)?;
         let unknown = || format!("{} has no [[node]] named {node:?}", file.display());
         config.node(node).with_context(unknown)?;
+        let addresses = config.nodes.iter().flat_map(|node| {
+            let both = [node.address].into_iter().chain(node.second_address);
+            both.map(|it| (node.name.clone(), it))
+        });
         Ok(Side {
             word,
             tls: Tls::load(&config.certificates, node)?,
-            addresses: Vec::from_iter(config.nodes.iter().map(|it| (it.name.clone(), it.address))),
+            addresses: addresses.collect(),
             attempt,
             status: Status::default(),
             last_offer: 0,
@@ -71,27 +78,24 @@ impl Side {
         if status.cluster.is_empty() {
             return Err(self.blame(handover::refused(crate::upgrade::NO_MEMBER)));
         }
-        let nodes = status
-            .nodes
-            .iter()
-            .map(|it| Ok((it.name.clone(), parse(&it.address)?)));
-        (self.addresses, self.status) = (nodes.collect::<Result<_>>()?, status);
+        (self.addresses, self.status) = (addresses_of(&status.nodes)?, status);
         Ok(client)
     }
 
     /// The same, and it connects anew unless it has a connection to just the nodes in service.
     pub(super) async fn refresh(&mut self) -> Result<()> {
         self.look().await?;
-        let serving = (self.addresses.iter().zip(&self.status.nodes))
-            .filter(|it| it.1.is_in_service)
-            .map(|it| it.0);
+        let serving = self.status.nodes.iter().filter(|it| it.is_in_service);
         let connected = self
             .clients
             .iter()
             .map(|it| (!it.is_broken()).then_some(&it.name));
-        if !serving.clone().map(|it| Some(&it.0)).eq(connected) {
+        if !serving.clone().map(|it| Some(&it.name)).eq(connected) {
             (self.clients, self.is_watched) = (Vec::new(), false);
-            let all = join_all(serving.map(|it| Client::connect(&self.tls, it))).await;
+            let connect = async |it: &handover::Node| {
+                Client::connect(&self.tls, &(it.name.clone(), parse(&it.address)?)).await
+            };
+            let all = join_all(serving.map(connect)).await;
             self.clients = all
                 .into_iter()
                 .collect::<Result<_>>()

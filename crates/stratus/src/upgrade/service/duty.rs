@@ -13,7 +13,10 @@ use super::{LONGEST_WAIT, Service};
 use crate::{
     handle::Handle,
     links::Tls,
-    upgrade::{FORGET_AFTER, channel::Client},
+    upgrade::{
+        FORGET_AFTER,
+        channel::{Client, addresses_of},
+    },
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,15 +67,27 @@ impl Service {
         let node = |it: &config::Node| handover::Node {
             name: it.name.clone(),
             address: it.address.to_string(),
+            second_address: it.second_address.map(|it| it.to_string()),
             is_in_service: map.tenure(NodeId::of(&it.name)).is_some(),
             mac: (map.nodes.get(&NodeId::of(&it.name)))
                 .map_or(Vec::new(), |it| it.mac.to_vec())
                 .into(),
         };
-        let has_facts =
-            (self.handle).on_worker(self.handle.threads.of_deciding(), |it, _| it.has_facts());
+        let facts =
+            (self.handle).on_worker(self.handle.threads.of_deciding(), |it, _| it.wanted_facts());
+        let facts = facts.await.map_err(failed)?;
+        let [held_facts, lacked_facts] = [true, false].map(|is_held| {
+            Vec::from_iter(
+                facts
+                    .iter()
+                    .filter(|it| it.1 == is_held)
+                    .map(|it| it.0.to_owned()),
+            )
+        });
         let status = Status {
-            lacks_facts: !has_facts.await.map_err(failed)?,
+            lacks_facts: !lacked_facts.is_empty(),
+            held_facts,
+            lacked_facts,
             requires: Vec::new(),
             cluster: status.cluster.to_string(),
             release: crate::VERSION.to_owned(),
@@ -118,11 +133,7 @@ impl Service {
 
     async fn follow(&self, source: Status, last: u64) -> Result<DutyStep> {
         handover::require(&source.requires)?;
-        let nodes = source
-            .nodes
-            .into_iter()
-            .map(|it| Ok((it.name, parse(&it.address)?)));
-        let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+        let nodes = addresses_of(&source.nodes)?;
         let unreachable = |why| {
             failed(format!(
                 "it could not ask the old cluster how a pause has ended: {why}"

@@ -1,0 +1,54 @@
+//! The facts from outside that each cluster fetches by itself. Their names are part of the format.
+
+use crate::Status;
+
+/// It has ROAs.
+pub const ROAS: &str = "ROAs";
+/// It has learned IGP costs.
+pub const COSTS: &str = "IGP costs";
+/// Those follow BGP-LS just now. Only a silent cluster names this.
+pub const CURRENT_COSTS: &str = "current IGP costs";
+/// Every shard decides by the facts in the log.
+pub const APPLIED: &str = "decisions by its newest ROAs and costs";
+
+/// What the `new` cluster must get before it speaks. It may lack only what the `old` one lacks too.
+pub fn awaited<'a>(old: &'a Status, new: &'a Status) -> Option<&'a str> {
+    // A release that names no kinds is taken to lack whatever speaks against a hand-over.
+    let is_excused = |kind: &str| match old.lacked_facts.is_empty() {
+        true => old.lacks_facts && kind == COSTS,
+        false => kind != APPLIED && old.lacked_facts.iter().any(|it| it == kind),
+    };
+    if new.lacks_facts && new.lacked_facts.is_empty() {
+        let old_has_none = old.held_facts == [APPLIED] && old.lacks_facts;
+        return (!old_has_none).then_some("ROAs or IGP costs");
+    }
+    (new.lacked_facts.iter().map(String::as_str)).find(|it| !is_excused(it))
+}
+
+/// Bug 990.
+#[test]
+fn a_lack_is_excused_only_by_the_same_lack() {
+    let status = |held: &[&str], lacked: &[&str]| Status {
+        lacks_facts: held.is_empty() || !lacked.is_empty(),
+        held_facts: held.iter().map(|&it| it.into()).collect(),
+        lacked_facts: lacked.iter().map(|&it| it.into()).collect(),
+        ..Status::default()
+    };
+    let (no_costs, nothing) = (
+        status(&[APPLIED, ROAS], &[COSTS]),
+        status(&[APPLIED], &[ROAS, COSTS]),
+    );
+    let (busy, unnamed) = (status(&[ROAS, COSTS], &[APPLIED]), status(&[], &[]));
+    for (old, new, waits) in [
+        (&no_costs, &nothing, true),
+        (&busy, &no_costs, true),
+        (&busy, &busy, true),
+        (&unnamed, &nothing, true),
+        (&no_costs, &unnamed, true),
+        (&no_costs, &no_costs, false),
+        (&unnamed, &no_costs, false),
+        (&nothing, &unnamed, false),
+    ] {
+        assert_eq!(awaited(old, new).is_some(), waits, "{old:?} {new:?}");
+    }
+}
