@@ -29,6 +29,8 @@ pub(crate) struct Answer {
     pub(crate) on_disk: OnDisk,
     /// Its file says `standalone = true`.
     pub(crate) is_standalone: bool,
+    /// Its file could not be read, so it has only its disk's word for which cluster it belongs to.
+    pub(crate) doubts_id: bool,
 }
 
 /// Why a fresh node must be no founder just now.

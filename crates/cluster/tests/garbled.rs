@@ -35,6 +35,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             seed,
             entropy: u128::from(seed).to_le_bytes(),
             cluster: ClusterId(1),
+            doubts_id: false,
             is_standalone: false,
             disk: Some(DiskFile::create(ClusterId(1), settings.clone()).to_bytes()),
             settings,

@@ -39,7 +39,7 @@ pub fn with_identity(text: &str, id: ClusterId, is_standalone: bool) -> Result<S
 /// A node whose file has no id belongs to the cluster of its disk, which a restore may just have replaced.
 /// So an id counts also if its key or heading is mistyped.
 pub fn identity_of(text: &str) -> Result<Option<ClusterId>, Error> {
-    let (mut ids, mut is_in_cluster) = (Vec::new(), false);
+    let (mut ids, mut heading) = (Vec::new(), None);
     for line in text.lines().filter_map(|it| it.split('#').next()) {
         let words = line.split(|c: char| c.is_whitespace() || "\u{feff}[]{}=,.:'\"".contains(c));
         let words = || words.clone().filter(|it| !it.is_empty());
@@ -48,10 +48,10 @@ pub fn identity_of(text: &str) -> Result<Option<ClusterId>, Error> {
             .trim_start_matches(['\u{feff}', ' ', '\t'])
             .starts_with('[')
         {
-            is_in_cluster = first == Some("cluster");
+            heading = first;
         }
-        let is_clusters = is_in_cluster || first == Some("cluster");
-        if is_clusters || first == Some("id") {
+        let is_clusters = heading.or(first) == Some("cluster");
+        if is_clusters || matches!(first, Some("cluster" | "id")) {
             let before = ids.len();
             ids.extend(words().filter_map(ClusterId::parse).map(Some));
             if is_clusters && ids.len() == before && words().any(|it| it == "id") {

@@ -203,6 +203,7 @@ impl Machine {
             seed,
             entropy: u128::from(seed).to_le_bytes(),
             cluster: CLUSTER,
+            doubts_id: false,
             is_standalone: settings.nodes.len() == 1,
             settings,
             disk: self.disk.file.clone(),

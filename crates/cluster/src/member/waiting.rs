@@ -86,6 +86,10 @@ pub(super) fn why(local: &Local) -> Option<String> {
              not; start any other node; if all run, or there is none, put `standalone = true` under \
              [cluster] in that file, and if nodes have been added, delete it again once that node serves"
         ),
+        (_, Err(Lack::Id)) => format!(
+            "waits, as no file of {heard} can be read, and a restore may have replaced cluster \
+             {cluster}; install the file, with the present `id`, and restart the node"
+        ),
         (_, Ok(())) => "is forming the cluster".into(),
     })
 }

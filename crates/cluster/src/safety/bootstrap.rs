@@ -22,6 +22,8 @@ pub(crate) enum Lack {
     },
     /// Only its file can show that a cluster of one has not grown since its disk was written.
     Standalone,
+    /// Only a file can show that no restore has replaced the cluster.
+    Id,
 }
 
 /// Whether the nodes that answer may begin a generation from the newest record that they have heard of.
@@ -51,6 +53,14 @@ pub(crate) fn check(
     let is_standalone = |(node, _)| answer(node).is_some_and(|it| it.is_standalone);
     match voters.is_lone() && !voters.all().all(is_standalone) {
         true => Err(Lack::Standalone),
+        false
+            if voters
+                .all()
+                .filter_map(|it| answer(it.0))
+                .all(|it| it.doubts_id) =>
+        {
+            Err(Lack::Id)
+        }
         false => Ok(()),
     }
 }

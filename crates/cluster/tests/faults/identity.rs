@@ -489,3 +489,18 @@ fn a_recovery_from_before_a_growth_is_refused_by_a_survivor_that_it_does_not_lis
         assert_eq!(world.map(0).settings.text, "grown");
     }
 }
+
+/// Bug 1142.
+#[test]
+fn disks_form_a_cluster_only_if_some_file_has_its_id() {
+    let mut world = cluster_of(3, 3);
+    for node in 0..3 {
+        world.machines[node].lacks_file = true;
+        world.start(node);
+    }
+    assert!(has_one_generation_after_a_while(&mut world));
+    waits_with(&world, 0, "install the file");
+    world.machines[2].lacks_file = false;
+    world.start(2);
+    world.settle();
+}

@@ -79,6 +79,9 @@ pub(crate) struct Machine {
     pub(crate) process: Option<Process>,
     pub(crate) disk: Option<Bytes>,
     pub(crate) disk_full: bool,
+    /// Added to the time of each save.
+    pub(crate) disk_delay: Duration,
+    pub(crate) lacks_file: bool,
     /// The id in its file, if that is not the first cluster's.
     pub(crate) cluster: Option<ClusterId>,
     /// What its saves have displaced.
@@ -192,6 +195,7 @@ impl World {
             seed,
             entropy: u128::from(seed).to_le_bytes(),
             cluster: self.cluster_of(node),
+            doubts_id: self.machines[node].lacks_file,
             is_standalone: self.file.nodes.len() == 1,
             settings: self.file.clone(),
             disk: self.machines[node].disk.clone(),
@@ -592,7 +596,8 @@ impl World {
             Output::Save { ticket, file } => {
                 let (bytes, displaces) = (file.to_bytes(), file.displaces());
                 self.sequence += 1;
-                let done = self.now + ms(self.rng.random_range(1..30));
+                let done =
+                    self.now + ms(self.rng.random_range(1..30)) + self.machines[node].disk_delay;
                 process.inbox.insert(
                     (done, self.sequence),
                     Input::Saved {

@@ -150,6 +150,7 @@ impl Bench {
             seed,
             entropy: u128::from(seed).to_le_bytes(),
             cluster,
+            doubts_id: false,
             is_standalone: config.is_standalone,
             settings: node::settings(&config),
             disk: self.machines[n].disk.clone(),

@@ -3,9 +3,7 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use cluster::{Change, Duty, DutyStep, Map, NodeId};
-use handover::{
-    Reply, Result, Status, Step, failed, parse, refused, request::Question, step::Kind,
-};
+use handover::{Reply, Result, Status, Step, failed, refused, request::Question, step::Kind};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 

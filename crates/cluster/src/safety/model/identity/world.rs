@@ -171,6 +171,7 @@ impl World {
         let newest = records.clone().max_by_key(|it| it.stamp)?;
         let answer = |node| {
             among(heard)(node).then(|| Answer {
+                doubts_id: false,
                 on_disk: OnDisk::of(self.on_disk(machine_of(node)).map(|it| it.stamp)),
                 is_standalone: among(self.standalone)(node),
             })
