@@ -83,6 +83,7 @@ impl Input {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "only a few wait at a time")]
 pub(crate) enum Effect {
     Member(Output),
     Message(NodeId, Lane, Bytes),
