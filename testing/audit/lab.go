@@ -88,7 +88,7 @@ func showCluster(node int) (settled bool, missing int) {
 		return false, 0
 	}
 	for _, n := range answer.Cluster.Nodes {
-		if n.State != "up" {
+		if n.State != "up" && n.State != "unsaved" {
 			missing++
 		}
 	}

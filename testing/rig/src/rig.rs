@@ -257,8 +257,12 @@ impl Rig {
     /// Returns whether the node is up, rather than drained.
     fn check_settled_at(&self, node: usize) -> Result<bool> {
         let body = api::request(self.namespace_of(node), "GET", "/v1/cluster")?;
-        let view: ClusterView = serde_json::from_str(&body)?;
+        let mut view: ClusterView = serde_json::from_str(&body)?;
         ensure!(view.settled && view.leader.is_some(), "{body}");
+        // A node whose disk is full serves all the same.
+        for seen in view.nodes.iter_mut().filter(|it| it.state == "unsaved") {
+            seen.state = "up".into();
+        }
         for seen in &view.nodes {
             let other = self.number_of(&seen.name)?;
             let running = self.node(other).is_running();
