@@ -4,8 +4,8 @@
 
 **Cause.** Costs were published from the middle of the withdrawal, and then kept as the last.
 
-**Fix.** A read during which more routes are withdrawn is repeated, for up to a second. If a producer's session turns out to go on without routes, the writer returns to the topology from before that run of losses.
+**Open.** A read during which more routes are withdrawn is now repeated, for up to a second. A slower withdrawal looks like failures in the IGP.
+
+**Tried.** Going back to the topology from before the losses, once the producer had no routes left. That revived routers that had really died (1161, 1164). The patch is `experiments/igp-guesses.patch`.
 
 **Test.** `second_cluster_freezes_half_an_igp.py`.
-
-**Cost.** A slow withdrawal can still cause a gap. A router that really died in the 5 s before is restored too. The earlier topology is in the writer's memory, so a failover in between loses it.

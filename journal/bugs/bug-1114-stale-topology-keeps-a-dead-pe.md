@@ -4,8 +4,8 @@
 
 **Cause.** LLGR_STALE was not looked at.
 
-**Fix.** A stale route counts only if no live route tells of that router in that area. If all are stale, the costs are frozen, with that reason. Our own long-lived stale routes follow the same rule, and no longer freeze the costs beside a live producer.
+**Open.** Behind a reflector, nothing says when a returning producer's table is whole.
 
-**Test.** `a_stale_link_does_not_replace_one_that_a_live_producer_has_withdrawn`, and `stale_topology_keeps_a_dead_pe.py`.
+**Tried.** Ignoring a router's stale routes once a live route told of that router. That passed the script, but withdrew living PEs while a stale table was refreshed (1162). The patch is `experiments/igp-guesses.patch`.
 
-**Cost.** An area that is known only from stale routes stays as it was, while `show igp` says `current`.
+**Test.** `stale_topology_keeps_a_dead_pe.py`.

@@ -4,10 +4,8 @@
 
 **Cause.** Each area's loss was under a third, and was published.
 
-**Fix.** When over two routers vanish with a producer's session, the topology from before is kept for 90 s. It is restored if no producer is left by then.
+**Open.** A site that dies with its producers sends the same bytes, so doubting every such loss would keep dead next hops for five minutes.
+
+**Tried.** Going back to the earlier topology once no producer was left. That passed the script, but going back revives routers that have really died (1161, 1164). The patch is `experiments/igp-guesses.patch`.
 
 **Test.** `feeds_that_end_in_turn_leave_half_an_igp.py`.
-
-**Cost.** The routes are still withdrawn until the last session ends. An area that loses only its own producers still counts as gone.
-
-**Not chosen.** Doubting every such loss. A site that dies with its producers sends the same bytes, and would keep its dead next hops for five minutes.

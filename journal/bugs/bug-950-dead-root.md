@@ -4,10 +4,10 @@
 
 **Cause.** The root of `[igp]` counted as alive if it had any link that both ends report. A designated router writes both ends of the link to its pseudonode, and routers that die together keep their links to each other.
 
-**Fix.** `outside/topology/root.rs` judges the root's connected component. It needs a second router. It is dead if it reports a link into another component that does not report it back, and that one is larger or holds another of `routers`. Without such links, a root is passed over if another reaches over twice as many routers of its instance.
+**Fix, in part.** The root must reach a second router. A large loss is also never accepted while the root's component reports a link that a larger one does not report back. So routers that die together with the root no longer have the living withdrawn.
 
-**Test.** `a_root_is_not_kept_alive_by_its_pseudonode_or_by_dead_neighbours` in `outside/topology/tests.rs`, and `dead_designated_router_stays_the_root.py`.
+**Left open.** In that case the backup root does not take over: the costs stay frozen, with the dead next hops, until the dead routers' records age out (`PAIR=1`). A dead island is still taken for the IGP after five minutes if it is the larger part, or if its one-way links are not exported.
 
-**Cost.** A living root in the much smaller part of a split IGP gives way to a later one. With a single entry in `routers`, a dead island still passes for alive if it is the larger part, or if its one-way links are not exported.
+**Test.** `a_root_is_not_kept_alive_by_its_pseudonode`, `a_one_way_link_puts_the_root_in_doubt_and_does_not_move_it`, and `dead_designated_router_stays_the_root.py`.
 
-**Not chosen.** Any one-way link as proof of death: one filtered or half-configured link to a stub would freeze the costs for good.
+**Wrong guess.** The first fix took such a link, or a much larger component, as proof of death, and moved the root. A link that is coming up looks the same ([1160](bug-1160-rising-link-kills-the-root.md)).

@@ -2,9 +2,9 @@
 
 **Seen.** A tester of the connectors found it. A client kept a dead next hop 332 s after six of twelve routers had died.
 
-**Cause.** The timer's start was in the writer's memory (I16), and any other reason to keep the costs cleared it.
+**Cause.** The timer's start was in the writer's memory (I16).
 
-**Fix.** Its end is in the log, by the wall clock, until costs are next accepted.
+**Fix.** Its end is in the log, by the wall clock, for as long as a whole feed shows the loss. Keeping it beyond that caused [1165](bug-1165-doubt-runs-out-without-a-feed.md).
 
 **Test.** `failover_restarts_the_igp_doubt.py`, which takes six minutes.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The manual now says that. The code is unchanged.
 
-**Test.** `bmp_retries_never_back_off.py`, which now only finds that the sentence is gone.
+**Test.** `bmp_retries_never_back_off.py`, which now measures both kinds of retry against the new sentence.
 
 **Cost.** None.

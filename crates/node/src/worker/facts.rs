@@ -124,19 +124,6 @@ impl Worker {
         })
     }
 
-    /// Whether the session of one of these goes on without any BGP-LS routes.
-    pub fn has_withdrawn_link_state(&self, former: &[Producer]) -> bool {
-        let stage = self.deciding.as_ref().map(|it| &it.stage);
-        let Some((stage, (_, decider))) = stage.zip(stage.and_then(|it| it.decider())) else {
-            return false;
-        };
-        let present = BTreeSet::from_iter(stage.producers().iter().map(|it| it.session));
-        former.iter().any(|it| {
-            let listed = decider.sources.get(&cluster::slot_of(it.address));
-            !present.contains(&it.session) && listed.is_some_and(|all| all.contains(&it.session))
-        })
-    }
-
     /// Some of the BGP-LS routes.
     pub fn link_state(&self, window: Window) -> Option<Excerpt> {
         self.with_table(|table| table.link_state(window))

@@ -55,8 +55,8 @@ pub struct CostSummary {
     pub wanted: Roots,
     /// The producers whose tables are whole.
     pub trusted: BTreeSet<Producer>,
-    /// Those that were when it last found costs, or that the routes yield none.
-    pub weighed: BTreeSet<SessionId>,
+    /// The producers whose tables it no longer waits for: it has found costs with them, or that there are none.
+    pub weighed: BTreeSet<Producer>,
     /// Until when a large loss of routers is doubted, in seconds since 1970. Zero once that is over.
     pub doubted_until: Option<u64>,
 }

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Facts, LocRib, PolicyVersion, SessionId, ShardId,
-    facts::RoaState,
+    facts::{Producer, RoaState},
     family::TableFormat,
     import::{Buffers, Import},
     key_map::KeyMap,
@@ -182,7 +182,7 @@ impl Shards {
     }
 
     /// Whether IGP costs are to be learned, and have yet to be from this producer's whole table.
-    pub fn lacks_costs_of(&self, producer: SessionId) -> bool {
+    pub fn lacks_costs_of(&self, producer: Producer) -> bool {
         let summary = self.reconsidering.newest.cost_summary();
         self.rules.newest.config.learns_igp()
             && !summary.is_some_and(|it| it.weighed.contains(&producer))

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use node::{Producer, Writer};
+use node::Writer;
 use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -24,21 +24,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const DOUBT_TIME: Duration = Duration::from_secs(300);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
-/// Losses of prefixes that follow each other within this time may be one table on its way out.
-const LOSS_GAP: Duration = Duration::from_secs(5);
-/// The same after a producer has taken routers with it, as the hold timers of the others may be running out.
-const SESSION_GAP: Duration = Duration::from_secs(90);
 /// The loss of so many routers is never laid to the feed.
 const FEW_ROUTERS: u32 = 2;
 
 const IMPORT_CHANGES: &str = "a change of the configuration is being applied to the BGP-LS routes";
-
-/// A topology that costs were computed from.
-struct Basis {
-    topology: Topology,
-    producers: Vec<Producer>,
-    prefixes: usize,
-}
 
 struct Costs<'a> {
     log: Log<'a>,
@@ -48,9 +37,7 @@ struct Costs<'a> {
     watch: Watch,
     import: ImportWatch,
     /// That of the costs in force, unless they are an earlier writer's.
-    basis: Option<Basis>,
-    /// The one before the present run of losses, and when that run ends unless it goes on.
-    before_losses: Option<(Basis, Instant)>,
+    topology: Option<Topology>,
 }
 
 pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize)) {
@@ -64,8 +51,7 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
         summary: (log.writer().await.facts.cost_summary().cloned()).unwrap_or_default(),
         watch: Watch::new(Instant::now()),
         import: ImportWatch::default(),
-        basis: None,
-        before_losses: None,
+        topology: None,
     };
     costs.import.is_uniform(&log.writer().await);
     costs.watch.inherited = costs.summary.trusted.clone();
@@ -148,10 +134,16 @@ impl Costs<'_> {
             warn!("IGP costs stay as they are, as {reason}");
         }
         self.summary.frozen = Some(reason);
-        (self.undo_losses().await || has_new_roots).then_some(())?;
-        let (table, found) = self.costs_in(&self.basis.as_ref()?.topology).ok()?;
+        let topology = self.topology.as_ref().filter(|_| has_new_roots)?;
+        let (table, found) =
+            (self.costs_in(topology).ok()).filter(|it| !self.is_large_loss(&it.1))?;
         (self.summary.routers, self.summary.roots) = (found.routers, found.roots);
         Some(table)
+    }
+
+    fn is_large_loss(&self, found: &CostSummary) -> bool {
+        let before = self.summary.routers;
+        before.saturating_sub(found.routers) > (before / 3).max(FEW_ROUTERS)
     }
 
     fn costs_in(&self, topology: &Topology) -> Result<(CostTable, CostSummary), String> {
@@ -169,44 +161,54 @@ impl Costs<'_> {
         if is_changing && !self.watch.put_off(Instant::now()) && may_wait {
             return Ok(None);
         }
+        let snapshot = match snapshot {
+            Err(later @ Unread::Later(_)) => return Err(later),
+            read => read,
+        };
+        // The doubt runs only while a whole feed goes on showing the loss.
+        let doubted_until = self.summary.doubted_until.take();
         let sources = snapshot.as_ref().map(|it| it.sources()).unwrap_or_default();
-        let mut producers = writer.producers.clone();
-        producers.retain(|it| sources.contains(&it.address));
-        if let Some(it) = producers.iter().find(|it| !self.watch.trusted.contains(it)) {
+        let loading = (writer.producers.iter()).filter(|it| !self.watch.trusted.contains(it));
+        if let Some(it) = loading.clone().find(|it| sources.contains(&it.address)) {
+            self.summary.weighed = &self.summary.weighed & &self.watch.trusted;
             let reason = format!("{} is still sending its BGP-LS routes", it.address);
             return Err(Unread::Refused(reason));
         }
-        if !matches!(snapshot, Err(Unread::Later(_))) {
-            self.summary.weighed = self.watch.trusted.iter().map(|it| it.session).collect();
-        }
+        // These have no best path, and may never send End-of-RIB.
+        let spare = loading.filter(|it| !it.is_whole);
+        self.summary.weighed = self.watch.trusted.iter().chain(spare).copied().collect();
         let snapshot = snapshot?;
-        let ended = (sources.iter()).find(|&&it| producers.iter().all(|one| one.address != it));
+        let ended =
+            (sources.iter()).find(|&&it| writer.producers.iter().all(|one| one.address != it));
         let topology = match ended {
             _ if writer.producers.is_empty() => Err("no peer sends BGP-LS routes".to_owned()),
+            _ if sources.is_empty() => Err("no BGP-LS route has passed import".to_owned()),
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
-            None => guarded(|| snapshot.topology()).flatten(),
+            None => guarded(|| snapshot.topology()),
         };
-        let table = topology.and_then(|it| self.adopt(it, producers, &writer.producers));
+        let table = topology.and_then(|it| self.adopt(it, doubted_until));
         table.map(Some).map_err(Unread::Refused)
     }
 
     fn adopt(
         &mut self,
         topology: Topology,
-        producers: Vec<Producer>,
-        present: &[Producer],
+        doubted_until: Option<u64>,
     ) -> Result<CostTable, String> {
         let (table, found) = self.costs_in(&topology)?;
-        let (summary, now) = (&mut self.summary, unix_time());
-        let lost = summary.routers.saturating_sub(found.routers);
-        if lost > (summary.routers / 3).max(FEW_ROUTERS)
-            && now.as_secs() < *(summary.doubted_until).get_or_insert((now + DOUBT_TIME).as_secs())
-        {
-            let count = summary.routers;
-            return Err(format!(
-                "over a third of the {count} routers have vanished at once"
-            ));
+        if self.is_large_loss(&found) {
+            let until = doubted_until.unwrap_or((unix_time() + DOUBT_TIME).as_secs());
+            self.summary.doubted_until = Some(until);
+            if unix_time().as_secs() < until {
+                let count = self.summary.routers;
+                return Err(format!(
+                    "over a third of the {count} routers have vanished at once"
+                ));
+            } else if guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))? {
+                return Err("most of the IGP has dropped its links to the root's part".to_owned());
+            }
         }
+        let summary = &mut self.summary;
         if summary.frozen.take().is_some() || summary.routers == 0 {
             info!(
                 "IGP costs follow BGP-LS, which has {} routers",
@@ -215,37 +217,7 @@ impl Costs<'_> {
         }
         (summary.routers, summary.roots) = (found.routers, found.roots);
         summary.doubted_until = None;
-        let prefixes = table.rows.len();
-        let last = self.basis.replace(Basis {
-            topology,
-            producers,
-            prefixes,
-        });
-        if let Some(last) = last.filter(|it| it.prefixes > prefixes) {
-            let has_left = |it: &Producer| !present.contains(it);
-            let is_of_feed = lost > FEW_ROUTERS && last.producers.iter().any(has_left);
-            let now = Instant::now();
-            let end = now + if is_of_feed { SESSION_GAP } else { LOSS_GAP };
-            let run = self.before_losses.take().filter(|it| now < it.1);
-            self.before_losses = Some(run.map_or((last, end), |it| (it.0, it.1.max(end))));
-        }
+        self.topology = Some(topology);
         Ok(table)
-    }
-
-    /// A reflector whose own producer fails withdraws the table on a session that stays up, and the sessions
-    /// behind one broken link end in turn. The first losses look like failures in the IGP, and only the
-    /// last shows that they were none.
-    async fn undo_losses(&mut self) -> bool {
-        self.before_losses.take_if(|it| it.1 <= Instant::now());
-        let Some((before, _)) = &self.before_losses else {
-            return false;
-        };
-        let producers = before.producers.clone();
-        let has_left = (self.log).ask(move |it| Some(it.has_withdrawn_link_state(&producers)));
-        let has_left = has_left.await || self.log.writer().await.producers.is_empty();
-        if has_left {
-            self.basis = self.before_losses.take().map(|it| it.0);
-        }
-        has_left
     }
 }

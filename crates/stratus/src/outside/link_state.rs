@@ -20,7 +20,6 @@ pub(super) const REMOTE_NODE: u16 = 257;
 const MULTI_TOPOLOGY: u16 = 263;
 const OSPF_ROUTE_TYPE: u16 = 264;
 pub(super) const IP_REACHABILITY: u16 = 265;
-const OSPF_AREA: u16 = 514;
 pub(super) const IGP_ROUTER_ID: u16 = 515;
 pub(super) const NODE_FLAGS: u16 = 1024;
 pub(super) const IPV4_ROUTER_ID: u16 = 1028;
@@ -97,8 +96,6 @@ pub(super) enum Statement {
 
 pub(super) struct Record {
     pub(super) node: Node,
-    /// The protocol, which tells IS-IS's levels apart, and OSPF's area.
-    pub(super) area: (u8, Option<u32>),
     pub(super) says: Statement,
 }
 
@@ -153,8 +150,7 @@ impl Record {
             IPV6_PREFIX => prefix(Family::Ipv6, is_ospf, descriptors, attribute)?,
             _ => return None,
         };
-        let area = (protocol, number(tlv(descriptors, LOCAL_NODE)?, OSPF_AREA));
-        Some(Record { node, area, says })
+        Some(Record { node, says })
     }
 
     /// Whether it takes paths away, as a withdrawal does.

@@ -31,8 +31,6 @@ const FLUSH_TIME: Duration = Duration::from_secs(10);
 
 struct Route {
     source: IpAddr,
-    /// Its producer's session has ended, here or at a reflector in between (RFC 9494).
-    is_stale: bool,
     record: Option<Record>,
 }
 
@@ -43,13 +41,12 @@ impl Route {
         let attrs = AttrView::new(path.attrs).ok()?;
         Some(Route {
             source: path.source,
-            is_stale: attrs.communities().any(|it| it == bgp::LLGR_STALE),
             record: Record::read(key, attrs.link_state()),
         })
     }
 
     fn may_take_paths_away(&self) -> bool {
-        self.is_stale || self.record.as_ref().is_none_or(Record::forbids_transit)
+        self.record.as_ref().is_none_or(Record::forbids_transit)
     }
 }
 
@@ -90,33 +87,18 @@ impl Snapshot {
         (changes.iter()).try_for_each(|(key, decided)| self.take(key, decided.as_ref()))
     }
 
-    /// The peers that the best paths are from, but for long-lived stale ones.
+    /// The peers that the best paths are from.
     pub(super) fn sources(&self) -> BTreeSet<IpAddr> {
-        let live = self.routes.values().filter(|it| !it.is_stale);
-        live.map(|it| it.source).collect()
+        self.routes.values().map(|it| it.source).collect()
     }
 
-    /// Stale routes count only for routers and areas of which no live route tells. Otherwise they
-    /// would take the place of what a live producer withdraws.
-    pub(super) fn topology(&self) -> Result<Topology, String> {
-        let records = |is_stale: bool| {
-            let routes = self.routes.values().inspect(|_| guard::progress());
-            (routes.filter(move |it| it.is_stale == is_stale)).filter_map(|it| it.record.as_ref())
-        };
-        let mut unheard = BTreeSet::from_iter(records(true).map(|it| (&it.node, it.area)));
-        if self.routes.is_empty() {
-            return Err("no BGP-LS route has passed import".to_owned());
-        } else if self.routes.values().all(|it| it.is_stale) {
-            return Err("all BGP-LS routes are long-lived stale".to_owned());
-        }
+    pub(super) fn topology(&self) -> Topology {
         let mut topology = Topology::default();
-        for record in records(false) {
-            unheard.remove(&(&record.node, record.area));
+        for record in self.routes.values().filter_map(|it| it.record.as_ref()) {
+            guard::progress();
             topology.add(record);
         }
-        let stale = records(true).filter(|it| unheard.contains(&(&it.node, it.area)));
-        stale.for_each(|it| topology.add(it));
-        Ok(topology)
+        topology
     }
 }
 
@@ -240,23 +222,21 @@ mod tests {
         }
     }
 
-    fn route(from: u8, says: Statement, is_stale: bool) -> Option<Route> {
+    fn route(from: u8, says: Statement) -> Option<Route> {
         let record = Some(Record {
             node: node(from),
-            area: (2, None),
             says,
         });
         Some(Route {
             source: [10, 0, 0, 1].into(),
-            is_stale,
             record,
         })
     }
 
-    fn link(snapshot: &mut Snapshot, a: u8, b: u8, is_stale: bool) {
+    fn link(snapshot: &mut Snapshot, a: u8, b: u8) {
         for (from, to) in [(a, b), (b, a)] {
             let says = Statement::Link(node(to), Link::InDefaultTopology(10));
-            snapshot.set(&[from, to], route(from, says, is_stale));
+            snapshot.set(&[from, to], route(from, says));
         }
     }
 
@@ -264,12 +244,11 @@ mod tests {
         let root = IpAddr::from([10, 0, 0, 1]);
         snapshot.set(
             &[],
-            route(1, Statement::Prefix(root.into(), Origin::Own, 0), false),
+            route(1, Statement::Prefix(root.into(), Origin::Own, 0)),
         );
         let roots = vec![(config::LocationId::OWN, vec![root])];
         snapshot
             .topology()
-            .unwrap()
             .costs(&roots, usize::MAX)
             .unwrap()
             .1
@@ -279,22 +258,13 @@ mod tests {
     #[test]
     fn a_flush_brings_new_links_and_takes_none_away() {
         let mut snapshot = Snapshot::default();
-        link(&mut snapshot, 1, 2, false);
-        link(&mut snapshot, 1, 3, false);
+        link(&mut snapshot, 1, 2);
+        link(&mut snapshot, 1, 3);
         snapshot.set(&[1, 3], None);
         snapshot.is_flushing = true;
-        link(&mut snapshot, 2, 4, false);
+        link(&mut snapshot, 2, 4);
         snapshot.set(&[1, 2], None);
         assert!(snapshot.is_changing);
         assert_eq!(reached(snapshot), 3);
-    }
-
-    #[test]
-    fn a_stale_link_does_not_replace_one_that_a_live_producer_has_withdrawn() {
-        let mut snapshot = Snapshot::default();
-        link(&mut snapshot, 1, 3, true);
-        assert!(snapshot.topology().is_err());
-        link(&mut snapshot, 1, 2, false);
-        assert_eq!(reached(snapshot), 2);
     }
 }

@@ -52,6 +52,9 @@ impl Watch {
         }
         let first_seen = |it: &Producer| (*it, *self.seen.get(it).unwrap_or(&now));
         self.seen = producers.iter().map(first_seen).collect();
+        if self.seen.values().any(|&since| since == now) {
+            self.due_since.get_or_insert(now);
+        }
         let is_trusted = |(producer, since): &(&Producer, &Instant)| {
             let quiet = now - self.changed_at.max(**since);
             self.trusted.contains(producer)

@@ -259,7 +259,7 @@ impl Deferral {
             .producers()
             // One that is restarting too ends its table only after we have ended ours.
             .filter(|it| it.is_whole || needed == Table::Whole)
-            .any(|it| decider.shards.lacks_costs_of(it.session));
+            .any(|it| decider.shards.lacks_costs_of(it));
         let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,

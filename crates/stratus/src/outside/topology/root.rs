@@ -1,7 +1,6 @@
 //! Which router a location's `routers` name, and whether that one is alive.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use petgraph::graph::{DiGraph, NodeIndex};
@@ -41,36 +40,30 @@ impl Components {
 }
 
 impl Topology {
-    /// The first of `routers` that is alive. No other router can vouch for it, as reach is counted from there.
-    ///
-    /// Routers that die together go on reporting their links to each other, and also those to the living,
-    /// which no longer report theirs. A producer may leave such links out, and then only size tells.
+    /// The first of `routers` that reaches another router. A dead one still reaches its own pseudonodes.
     pub(super) fn own_root(
         &self,
         graph: &DiGraph<(), u32>,
         routers: &[IpAddr],
     ) -> Option<(IpAddr, NodeIndex)> {
         let parts = Components::new(graph, &self.nodes);
-        let mut candidates = self.candidates(routers, |it| parts.size(it));
-        candidates.retain(|it| parts.size(it.1) > 1);
-        let named = BTreeSet::from_iter(candidates.iter().map(|it| parts.of(it.1)));
-        let one_way = self.links.keys().filter(|&&(from, to)| {
-            guard::progress();
-            parts.of(from) != parts.of(to) && !self.links.contains_key(&(to, from))
-        });
-        let one_way = BTreeSet::from_iter(one_way.map(|it| (parts.of(it.0), parts.of(it.1))));
-        let dead = one_way.iter().filter(|&&(from, to)| {
-            parts.routers[to] > parts.routers[from]
-                || named.contains(&to) && !one_way.contains(&(to, from))
-        });
-        let dead = BTreeSet::from_iter(dead.map(|it| it.0));
-        candidates.retain(|it| !dead.contains(&parts.of(it.1)));
-        let dwarfs = |a: NodeIndex, b: NodeIndex| {
-            self.nodes[a.index()].instance == self.nodes[b.index()].instance
-                && parts.size(a) > 2 * parts.size(b)
-        };
-        let mut left = candidates.iter().copied();
-        left.find(|it| !candidates.iter().any(|other| dwarfs(other.1, it.1)))
+        let candidates = self.candidates(routers, |it| parts.size(it));
+        candidates.into_iter().find(|it| parts.size(it.1) > 1)
+    }
+
+    /// Whether the root's component reports a link that a larger one does not report back. Routers that
+    /// have died together leave that behind. So does a link that is coming up, so it proves no death.
+    pub(in crate::outside) fn is_root_disowned(&self, routers: &[IpAddr]) -> bool {
+        let graph = self.graph();
+        let parts = Components::new(&graph, &self.nodes);
+        self.own_root(&graph, routers).is_some_and(|(_, root)| {
+            self.links.keys().any(|&(from, to)| {
+                guard::progress();
+                parts.of(from) == parts.of(root)
+                    && parts.size(to) > parts.size(root)
+                    && !self.links.contains_key(&(to, from))
+            })
+        })
     }
 
     /// The first of `routers` that the reflector's own root reaches.

@@ -154,17 +154,24 @@ fn tree(topology: &Topology, routers: &[u8]) -> Option<(u8, u32, Vec<u32>)> {
 }
 
 #[test]
-fn a_root_is_not_kept_alive_by_its_pseudonode_or_by_dead_neighbours() {
+fn a_root_is_not_kept_alive_by_its_pseudonode() {
     let root = |dead: &[u8], one_way: &[(u8, u8)], routers: &[u8]| {
         tree(&chains(&[dead, &[2, 3, 4, 5, 6]], one_way), routers).map(|it| it.0)
     };
     assert_eq!(root(&[1, PSEUDONODE], &[], &[1, 2]), Some(2));
     assert_eq!(root(&[1, PSEUDONODE], &[], &[1]), None);
-    assert_eq!(root(&[1, 8], &[(8, 6)], &[1]), None);
-    assert_eq!(root(&[1, 8], &[], &[1, 2]), Some(2));
-    assert_eq!(root(&[1, 8, 9, 10, 11, 12], &[(8, 6)], &[1, 2]), Some(2));
-    // Here the larger part has died.
-    assert_eq!(root(&[1, 8], &[(6, 8)], &[1, 2]), Some(1));
+}
+
+#[test]
+fn a_one_way_link_puts_the_root_in_doubt_and_does_not_move_it() {
+    for (one_way, is_disowned) in [((8, 6), true), ((6, 8), false)] {
+        let topology = chains(&[&[1, 8], &[2, 3, 4, 5, 6]], &[one_way]);
+        assert_eq!(tree(&topology, &[1, 2]), Some((1, 2, vec![1, 11])));
+        assert_eq!(
+            topology.is_root_disowned(&[[10, 0, 0, 1].into()]),
+            is_disowned
+        );
+    }
 }
 
 #[test]
