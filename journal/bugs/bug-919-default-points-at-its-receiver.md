@@ -1,14 +1,13 @@
 # Bug 919: a router is sent a default route to itself
 
-**Found** by a tester of the manual's caveats.
+**Open. A fix was undone.** **Found** by a tester of the manual's caveats.
 
-**Seen.** The client that `default_originate.next_hops` names got that route too, against RFC 4271 section 5.1.3.
+**Seen.** The client that `default_originate.next_hops` names gets that route too, against RFC 4271 section 5.1.3.
 
-**Cause.** The originated route had no source, so no peer was left out.
+**Cause.** The originated route has no source, so no peer is left out.
 
-**Fix.** Its next hop counts as its source. That peer gets no default route, like any peer whose own path is best. To give it the table's default instead would tie its route to two policy versions again (bug 904).
-Only the session's address is known to be the peer's, so a next hop on another of its interfaces is still sent.
+**Tried.** To count its next hop as its source ([the patch](../../experiments/no-default-for-its-next-hop.patch)). That was right on the wire, but caused
+[bug 1181](bug-1181-hand-over-strands-a-default-route.md), which is worse, and [bug 1182](bug-1182-unsent-default-is-listed.md).
+A whole fix must say in the hand-over whether the peer holds the route, must announce it before going back to 0.2.0, and must give `Outbound::own_default` the peer.
 
-**Cost.** A hand-over from 0.2.0 does not compare the originated route, so that peer keeps the one that it has until its session is cleared.
-
-**Test.** `our_default_route_is_not_sent_to_its_next_hop`, and `default_route_points_at_its_receiver.py`.
+**Test.** `default_route_points_at_its_receiver.py`, which is expected to fail.

@@ -166,6 +166,8 @@ class Pe(Speaker):
             say(found[-1])
 
     def is_whole(self, family, held, what):
+        if self.ended:
+            return
         counts["ends"] += 1
         if lacks := [it for it in KEYS if it[0] == family and it not in held and all(model.offers(self, it))]:
             self.complain(f"early {what}", f"lacks {len(lacks)}, such as {lacks[0]} {model.routes[lacks[0]]}")

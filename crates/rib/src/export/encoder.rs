@@ -8,7 +8,7 @@ mod render;
 
 use std::ops::Range;
 
-use bgp::{AttrView, Attributes, Payload, Route};
+use bgp::{Attributes, Payload, Route};
 use guard::Quarantine;
 use hashbrown::HashMap;
 
@@ -372,12 +372,10 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         Ok(())
     }
 
-    /// Its next hop counts as its source, and so is not sent it (RFC 4271 section 5.1.3).
     #[cold]
     fn own_default(&mut self, group: &UpdateGroup, attrs: &[u8]) -> Offer<F::Payload> {
-        let next_hop = AttrView::new(attrs).expect("we wrote them").next_hop();
         Offer {
-            audience: Audience::AllBut(self.draft.source(next_hop)),
+            audience: Audience::AllBut(0),
             form: self.draft.own_form(|out| out.extend_from_slice(attrs)),
             path_id: group.has_path_ids().into(),
             payload: F::Payload::default(),

@@ -6,7 +6,7 @@
 use ids::LogIndex;
 
 use super::{
-    holds::View,
+    holds::{Owed, View},
     pull::{Lane, Pull},
 };
 use crate::{Span, limits::CHUNK_BYTES};
@@ -55,6 +55,24 @@ impl Pull<'_> {
             let view = lane.holds.ranges.at(place.start);
             if view.index < index && is_overtaken(view) {
                 self.advance_all(lane, place);
+            }
+        }
+    }
+
+    /// The rest of a first table or refresh is the oldest backlog for as long as it lasts. So the changes to
+    /// routes that the peer holds get the room that small changes have left. `views` has the oldest last.
+    pub(super) fn overtake_table(&mut self, lane: &mut Lane<'_>, views: &[View]) {
+        // Churn in that table itself would only put its end off.
+        if lane.holds.owed != Owed::Nothing && !self.is_calm(lane) {
+            return;
+        }
+        for &view in views.iter().rev() {
+            if !self.has_room() || !self.steps.has_work_to_spare() {
+                return;
+            }
+            if !view.is_stale && !lane.has_nothing_by(view) {
+                let past = self.past(lane, view);
+                self.advance(lane, &past, Span::ALL);
             }
         }
     }

@@ -125,6 +125,15 @@ impl Pull<'_> {
                 }),
             }
         }
+        if self.pace.is_slow
+            && backlogs
+                .iter()
+                .any(|it| it.lane.holds.owed != Owed::Nothing)
+        {
+            for Backlog { lane, views, .. } in &mut backlogs {
+                self.overtake_table(lane, views);
+            }
+        }
         // Whatever small changes have taken, the backlog gets its room.
         (self.tally.sent_bytes, self.tally.pinned_bytes) = (0, 0);
         backlogs.sort_by_key(|it| it.views.last().map(|view| view.index));

@@ -272,3 +272,17 @@ fn routes_that_return_under_another_origin_go_ahead_of_the_backlog() {
     bench.pull(&mut peer, ONE_STEP);
     assert!(moved.iter().all(|&n| peer.med(prefix(n)) == Some(2)));
 }
+
+/// Bug 1180.
+#[test]
+fn a_burst_does_not_wait_for_the_end_of_a_slow_first_table() {
+    let (mut bench, mut peer) = (Bench::loaded(40), Peer::new(1).with_vpn());
+    bench.decide(table(0..4000, 0).map(|(name, path)| (names::vpn(1, name), path)));
+    (0..20).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    let sent = announced(&peer.take());
+    bench.withdraw(sent.clone());
+    bench.tidy(&[&peer]);
+    (0..40).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    assert_eq!(withdrawn(&peer.take()).len(), sent.len());
+    assert!(!peer.holds.has_first_table());
+}
