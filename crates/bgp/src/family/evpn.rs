@@ -144,13 +144,7 @@ impl Codec for Evpn {
         let (rest, tail) = split.ok_or(Flaw::BadKey)?;
         key.extend_from_slice(rd);
         key.push(number);
-        match (number, rest.split_first_chunk()) {
-            (IP_PREFIX, Some((start @ [_, _, _, _, len], address))) => {
-                key.extend_from_slice(start);
-                parts::push_masked(key, address, *len);
-            }
-            _ => key.extend_from_slice(rest),
-        }
+        key.extend_from_slice(rest);
         let payload = match number {
             _ if field.is_withdrawal => Some(OpaquePayload::default()),
             IP_PREFIX => prefix_payload(esi, tail, field),

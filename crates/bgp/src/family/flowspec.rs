@@ -186,18 +186,8 @@ impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
             len = (len - LONG) << 8 | usize::from(reader.u8().ok_or(Flaw::Unbounded)?);
         }
         let body = reader.bytes(len).ok_or(Flaw::Unbounded)?;
-        let components = Self::components(body).ok_or(Flaw::BadKey)?;
-        key.extend_from_slice(&body[..RD_LEN]);
-        for (kind, bytes) in components {
-            key.push(kind);
-            if let DESTINATION | SOURCE = kind {
-                let (lengths, pattern) = bytes.split_at(if AFI == 1 { 1 } else { 2 });
-                key.extend_from_slice(lengths);
-                super::parts::push_masked(key, pattern, lengths[0] - lengths.get(1).unwrap_or(&0));
-            } else {
-                key.extend_from_slice(bytes);
-            }
-        }
+        Self::components(body).ok_or(Flaw::BadKey)?;
+        key.extend_from_slice(body);
         Ok(OpaquePayload::default())
     }
 

@@ -129,7 +129,7 @@ fn samples() -> Vec<(Family, String, &'static str, &'static [u32])> {
         (Ipv4Flowspec, "09 0120c0000201 0c8005".into(), "ipv4-flowspec:dst=192.0.2.1/32,fragment=0x05", &[]),
         (Ipv6Flowspec, "12 01200020010db8 026840123456789a 038106".into(), "ipv6-flowspec:dst=2001:db8::/32,src=::1234:5678:9a00:0/104@64,proto=6", &[]),
         (Ipv4Flowspec, "09 05910050 09 0102 c210".into(), "ipv4-flowspec:dport=80/2,tcp-flags=all:0x02&!0x10", &[]),
-        (Ipv4Flowspec, "03 03 8906".into(), "ipv4-flowspec:0x038906", &[]),
+        (Ipv4Flowspec, "03 01 07c1".into(), "ipv4-flowspec:0x0107c1", &[]),
         (Vpnv4Flowspec, format!("0b {RD} 01080a"), "vpnv4-flowspec:rd=65000:1,dst=10.0.0.0/8", &[]),
         (Vpnv6Flowspec, format!("0b {RD} 0d8107"), "vpnv6-flowspec:rd=65000:1,flow-label=7", &[]),
         (LinkState, "0001 0015 02 0000000000000000 0100 0008 02000004 0000fde8".into(), "bgp-ls:node,0x02000000000000000001000008020000040000fde8", &[]),

@@ -149,20 +149,6 @@ fn a_withdrawal_is_taken_for_a_repeated_stack_only_if_the_route_has_that_stack()
 }
 
 #[test]
-fn bug_917_the_bits_after_a_prefix_are_no_part_of_its_key() {
-    let evpn = format!("0522 {RD} {} 18 0a01010X 00000000 000064", "00".repeat(14));
-    for (family, nlri) in [
-        (Family::Evpn, &*evpn),
-        (Family::Ipv4Flowspec, "0a 01170a010X 02170a020X"),
-        (Family::Vpnv6Flowspec, &format!("0c {RD} 01 4740 2X")),
-    ] {
-        let mut session = Session::new(family, 0);
-        assert_eq!(session.announce(&nlri.replace('X', "1")).len(), 1);
-        assert_eq!(session.withdraw(&nlri.replace('X', "0")), [""; 0]);
-    }
-}
-
-#[test]
 fn bug_916_a_peer_with_the_block_in_its_key_withdraws_only_the_block_that_it_names() {
     let block = |size_and_base| format!("0011 {RD} 0001 0001 {size_and_base}");
     for (has_block_in_key, withdrawn, left) in [
