@@ -217,6 +217,20 @@ impl RouteBuffer {
         self.count += 1;
     }
 
+    /// Makes announcements fit to be withdrawals, in which a payload would be a condition.
+    #[cold]
+    pub(crate) fn drop_payloads(&mut self) {
+        let routes = self
+            .routes()
+            .into_iter()
+            .flat_map(WireRoutes::read::<Opaque>);
+        let names =
+            Vec::from_iter(routes.map(|(it, _)| Route::<Opaque>::named(it.key, it.path_id)));
+        if !names.is_empty() {
+            *self = RouteBuffer::of(&names);
+        }
+    }
+
     /// Takes a field of unicast NLRI. `None` if any of it is malformed.
     #[inline]
     pub(crate) fn fill_unicast<F: Format>(

@@ -329,6 +329,7 @@ impl<'a> Pass<'a> {
             )?;
         }
         self.update.is_treated_as_withdrawal = true;
+        self.update.multiprotocol.routes.drop_payloads();
         Ok(())
     }
 

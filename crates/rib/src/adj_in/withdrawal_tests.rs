@@ -164,3 +164,13 @@ fn bug_916_a_peer_with_the_block_in_its_key_withdraws_only_the_block_that_it_nam
         assert_eq!(session.withdraw(&block(withdrawn)).len(), left);
     }
 }
+
+#[test]
+fn bug_1190_a_malformed_update_withdraws_a_route_whatever_its_label() {
+    let mut session = Session::new(Family::Ipv4Labelled, 0);
+    assert_eq!(session.announce("20 000641 0a").len(), 1);
+    assert_eq!(
+        session.hear(14, &[4, 0, 0, 0, 0, 0], "20 000c81 0a"),
+        [""; 0]
+    );
+}
