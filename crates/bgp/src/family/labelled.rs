@@ -111,26 +111,18 @@ impl Labelled {
             return Some((stack, None));
         }
         Some(
-            match [1, stack].map(|it| self.is_plausible(bits, body, it)) {
+            match [1, stack].map(|it| matches!(body[3 * it..], [0, 0..=2, ..])) {
+                // BIRD, GoBGP and ExaBGP send stacks, and leave the traffic class of each label zero.
+                _ if !self.has_rd() => match labels[1..stack].iter().all(|it| it[2] & 0x0e == 0) {
+                    true => (stack, None),
+                    false => (1, None),
+                },
+                // The wrong reading seldom puts one of the three types of route distinguisher after the labels.
                 [false, true] => (stack, None),
-                [true, true] | [false, false] if self.has_rd() => (1, Some(stack)),
-                // RFC 8277 sections 2.2 and 2.4.
-                _ => (1, None),
+                [true, false] => (1, None),
+                _ => (1, Some(stack)),
             },
         )
-    }
-
-    /// Whether so many labels are followed by one of the three types of route distinguisher, or else by
-    /// a prefix in the address space that networks use.
-    fn is_plausible(&self, bits: u8, body: &[u8], depth: usize) -> bool {
-        let rest = &body[3 * depth..];
-        match self.version {
-            _ if self.has_rd() => matches!(rest, [0, 0..=2, ..]),
-            // The default route, or one of its halves.
-            _ if self.prefix_len(bits, depth) <= Some(1) => true,
-            Family::Ipv4 => matches!(rest, [1..224, ..]),
-            _ => matches!(rest, [0x20..0x40 | 0xfc | 0xfd, ..]),
-        }
     }
 
     /// Appends the key of an NLRI that has so many labels, and returns those.

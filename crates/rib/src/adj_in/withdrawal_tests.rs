@@ -92,19 +92,13 @@ fn bug_911_a_vpn_route_that_can_be_read_both_ways_withdraws_both() {
 }
 
 #[test]
-fn bug_912_one_label_needs_no_bottom_of_stack_bit() {
+fn bug_912_one_label_needs_no_bottom_of_stack_bit_if_a_second_would_have_a_traffic_class() {
     use Family::{Ipv4Labelled, Ipv6Labelled};
     comes_and_goes(
         Ipv4Labelled,
         0,
         "30 000640 0b0103",
         "ipv4-labelled:11.1.3.0/24",
-    );
-    comes_and_goes(
-        Ipv4Labelled,
-        0,
-        "38 000640 0a000101",
-        "ipv4-labelled:10.0.1.1/32",
     );
     comes_and_goes(
         Ipv6Labelled,
@@ -115,12 +109,12 @@ fn bug_912_one_label_needs_no_bottom_of_stack_bit() {
 }
 
 #[test]
-fn a_stack_needs_no_capability_if_one_label_would_leave_a_martian() {
+fn bug_1192_a_stack_needs_no_capability() {
     use Family::{Ipv4Labelled, Ipv6Labelled};
     comes_and_goes(
         Ipv4Labelled,
         0,
-        "30 000640 000c81",
+        "30 000640 03e811",
         "ipv4-labelled:0.0.0.0/0",
     );
     comes_and_goes(
@@ -132,20 +126,35 @@ fn a_stack_needs_no_capability_if_one_label_would_leave_a_martian() {
     comes_and_goes(
         Ipv6Labelled,
         0,
-        "50 000640 03e811 20010db8",
-        "ipv6-labelled:2001:db8::/32",
+        "50 000640 30d401 0064ff9b",
+        "ipv6-labelled:64:ff9b::/32",
     );
 }
 
 #[test]
-fn a_withdrawal_is_taken_for_a_repeated_stack_only_if_the_route_has_that_stack() {
+fn bug_1193_a_repeated_stack_withdraws_only_its_own_route() {
+    let mut session = Session::new(Family::Ipv4Labelled, 6);
+    assert_eq!(
+        session
+            .announce("38 000640 03e811 0a 38 0004d1 03e8110a")
+            .len(),
+        2
+    );
+    assert_eq!(
+        session.withdraw("38 000640 03e811 0a"),
+        ["ipv4-labelled:3.232.17.10/32"]
+    );
+}
+
+#[test]
+fn a_withdrawal_is_taken_for_an_unusual_stack_only_if_the_route_has_that_stack() {
     let (mut session, route) = (
         Session::new(Family::Ipv4Labelled, 6),
         "ipv4-labelled:0.0.0.0/0",
     );
-    assert_eq!(session.announce("30 000640 03e811"), [route]);
+    assert_eq!(session.announce("30 000640 03e813"), [route]);
     assert_eq!(session.withdraw("30 000640 0a0103"), [route]);
-    assert_eq!(session.withdraw("30 000640 03e811"), [""; 0]);
+    assert_eq!(session.withdraw("30 000640 03e813"), [""; 0]);
 }
 
 #[test]
