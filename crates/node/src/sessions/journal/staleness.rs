@@ -55,6 +55,8 @@ pub(crate) struct Staleness {
     pub(crate) long_lived_below: StaleBelow,
     /// The families whose End-of-RIB has come on this connection.
     pub(crate) whole: Families,
+    /// `dead_below` of the memberships, when the last connection was lost on which they were complete.
+    memberships_kept_from: Option<RefreshEpoch>,
     /// How many seconds have been counted.
     counted_s: u32,
     /// Changes whenever a second of waiting begins.
@@ -84,9 +86,9 @@ impl Staleness {
         self.handled > self.base
     }
 
-    /// Whether routes of a family are kept from before the peer's restart.
-    pub(crate) fn awaits_end_of_rib(&self, family: Family) -> bool {
-        self.awaited[family] == Some(Marker::EndOfRib)
+    /// Whether a complete set of memberships is kept from before the peer's restart.
+    pub(crate) fn has_kept_memberships(&self) -> bool {
+        self.memberships_kept_from == Some(self.dead_below[Family::RtConstrain])
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -143,6 +145,9 @@ impl Staleness {
     /// The connection was lost after `length` bytes. What is still stale from the last restart goes, unless
     /// RFC 8538 section 4.1 or RFC 9494 section 4.2 lets it keep its deadline.
     pub(crate) fn lose(&mut self, length: u64, promised: GracefulRestart) {
+        if self.whole.contains(Family::RtConstrain) {
+            self.memberships_kept_from = Some(self.dead_below[Family::RtConstrain]);
+        }
         for family in Family::ALL {
             let stays = promised.notification || promised.stale_time(family) > 0;
             if self.awaited[family] == Some(Marker::EndOfRib) && !stays {

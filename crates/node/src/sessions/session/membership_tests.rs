@@ -7,7 +7,7 @@ use config::Config;
 
 use super::tests::{CONFIG, taken_over_in};
 use super::{FilterTurns, Session, memberships::Memberships};
-use crate::sessions::journal::{Phase, Record};
+use crate::sessions::journal::{Marker, Phase, Record};
 use crate::sessions::proofs::Proofs;
 
 fn dialect() -> Dialect {
@@ -128,10 +128,12 @@ fn bug_921_a_vpn_refresh_ends_the_wait_for_memberships_without_graceful_restart(
 fn bug_922_a_restarting_peers_stale_memberships_stand_in_for_its_new_ones() {
     let (now, both) = (Instant::now(), dialect().families);
     let only_vpn = bgp::Families::only(Family::Vpnv4);
-    for (restarting, kept, waits) in [
-        (true, both, false),
-        (false, both, true),
-        (true, only_vpn, true),
+    for (restarting, kept, losses, waits) in [
+        (true, both, 1, false),
+        (false, both, 1, true),
+        (true, only_vpn, 1, true),
+        // Bug 1191: a second loss ends the stale memberships.
+        (true, both, 2, true),
     ] {
         let offer = bgp::GracefulRestart {
             restarting,
@@ -144,8 +146,11 @@ fn bug_922_a_restarting_peers_stale_memberships_stand_in_for_its_new_ones() {
             graceful_restart: Some(offer),
             ..replica.phase.agreement().unwrap().clone()
         });
-        replica.staleness.lose(0, offer);
-        replica.staleness = replica.staleness.resumed(replica.id, kept);
+        (replica.staleness).end(Family::RtConstrain, Marker::EndOfRib, 0);
+        for _ in 0..losses {
+            replica.staleness.lose(0, offer);
+            replica.staleness = replica.staleness.resumed(replica.id, kept);
+        }
         let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
         session.follow_memberships(&mut FilterTurns::default(), now);
         assert_eq!(session.holds().awaits_memberships(), waits);

@@ -102,7 +102,7 @@ impl Session {
             || match self.fsm.established().and_then(|it| it.graceful_restart) {
                 // It may send nothing before our End-of-RIB (RFC 4724 section 4.1). Its stale memberships cover
                 // all that it still forwards.
-                Some(theirs) => theirs.restarting && staleness.awaits_end_of_rib(FAMILY),
+                Some(theirs) => theirs.restarting && staleness.has_kept_memberships(),
                 // It owes no End-of-RIB and loses nothing by ours, which has to precede the refresh.
                 None => self.holds().wants_vpn_refresh(),
             }

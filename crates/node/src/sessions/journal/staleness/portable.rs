@@ -25,6 +25,8 @@ impl Staleness {
             lost: _,
             whole: _,
             second: _,
+            // Without it, End-of-RIB only waits for the new memberships.
+            memberships_kept_from: _,
         } = *self;
         let deadline = |it: &Wait| Deadline {
             below: it.begun,
