@@ -8,6 +8,6 @@
 
 **Test.** `torn_topology_withdraws_a_living_pe.py`, and `a_flush_brings_new_links_and_takes_none_away` for the last rule.
 
-**Cost.** Each computation asks every node, so new costs wait for a takeover of shards.
+**Cost.** Each computation asks every node, so new costs wait for a takeover of shards. In three alternating runs of `igp-small`, `pe-gone` had a p99 of 158, 88 and 134 ms with 0.2.0, and 107, 197 and 189 ms now. The machine was saturated, and the new build was less optimised.
 
 **Not chosen.** One copy under the table's lock holds a routing thread for as long as the IGP is large. Two reads that must agree make the tear rare, and no more.
