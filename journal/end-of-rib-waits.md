@@ -28,5 +28,5 @@ A restarting peer may send nothing before our End-of-RIB, so its silence proves 
 
 Every node hears of each session that ends after a silence. When one of those peers returns, a partial restart runs the same votes for them alone.
 
-Wrong guesses: to set Restart State for them (bug 1151), one timer for all (bug 1154), and that a refresh could wait (bug 1153). The second vote also made a new cluster wait for its first peers, until a first start was told apart.
+Wrong guesses: to set Restart State for them (bug 1151), one timer for all (bug 1154), to take any close by a peer with BFD for a silence (bug 1212), and that a refresh could wait (bug 1153). The second vote also made a new cluster wait for its first peers, until a first start was told apart.
 A dead source cannot be told from one that is out of reach, so a client that was cut off as it died keeps its routes for `deferral_time`.

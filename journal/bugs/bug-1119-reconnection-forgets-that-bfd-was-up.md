@@ -1,13 +1,14 @@
-# Bug 1119: a reconnection forgot that BFD was up
+# Bug 1119: a reconnection forgets that BFD was up
+
+Open. Its fix was undone.
 
 **Who found it.** A tester.
 
-**How it showed.** A peer that died just then was not found dead.
+**How it showed.** A peer that died between its return and its next BFD packet was not found dead (`reconnection_forgets_that_bfd_was_up.py`). Only the hold timer is left.
 
-**The cause.** The new session began in Down.
+**The cause.** The new session begins in Down.
 
-**The fix.** It inherits BFD that has the C bit. Other BFD may have restarted with its peer, and is still left to the hold timer in that one interval.
+**The fix that was tried** inherited BFD that has the C bit ([the patch](../../experiments/inherit-bfd.patch)), and the case passed. It caused [bug 1210](bug-1210-inherited-bfd-closes-a-returning-peer.md).
+That takes one ordinary restart, while this bug takes a restart and then a death within one BFD interval.
 
-**The test.** `a_router_with_the_c_bit_is_found_dead_although_it_has_just_reconnected`, and the case `reconnection_forgets_that_bfd_was_up`.
-
-**The cost.** None.
+**What may work.** Inherit only the deadline, and let any packet of the peer's cancel it.

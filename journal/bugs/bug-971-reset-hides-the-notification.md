@@ -4,7 +4,7 @@
 
 **Cause.** A reset begins the restart at once, before the input is parsed, and only the first cause counted.
 
-**Fix.** A NOTIFICATION replaces that cause, also after it has been recorded.
+**Fix.** A NOTIFICATION replaces that cause, also after it has been recorded. The log, `events` and `show peer` still name the reset ([bug 1211](bug-1211-reset-still-hides-a-notification.md)).
 
 **Test.** `reset_hides_the_peers_notification.py`.
 

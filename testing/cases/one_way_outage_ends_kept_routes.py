@@ -5,6 +5,7 @@ of 90 s close their sessions. The client keeps its routes and returns first, and
 Promise: H7, as for bug 928.
 Cause (read): BIRD closes the connection without a BFD packet that says Down. We heard it until then, so `Session::silence`
 (sessions/session/table.rs) has nothing, although our data had gone unacknowledged, and no outage is noted.
+It shows only in some runs: if a Down arrives before the close, the client waits as it should.
 
 CONTROL=1: packets are lost in both directions.
 """

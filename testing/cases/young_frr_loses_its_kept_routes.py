@@ -3,10 +3,10 @@
 gateway it returns before the source, is sent End-of-RIB at once, and drops the route that it had kept.
 
 Promise: H7, as for bug 928.
-Cause (read): FRR sets Restart State in every OPEN for a while after its start, and by default no Forwarding State bit. `has_rebooted`
-(sessions/slot/withholding.rs) takes that for a peer that has kept nothing.
+Cause: FRR sets Restart State in every OPEN for a while after its start. `Withholding::of` (sessions/slot/withholding.rs) takes that
+for a restart of the peer's own, and does not let it wait (bug 1151).
 
-AGE_S lets FRR run for so long first. CONTROL=1: FRR has `preserve-fw-state`.
+PRESERVE=1: FRR has `preserve-fw-state`, which does not help. CONTROL=1: FRR has run for 130 s first.
 """
 
 import os
@@ -16,6 +16,7 @@ from reports import EDGES, Cluster, Frr, group, needs, network, until
 from speakers import V4, route
 from wiring import CONTROL, main
 
+PRESERVE = os.environ.get("PRESERVE") == "1"
 FRR = """router bgp 65000
  bgp router-id 198.19.0.1
  bgp graceful-restart
@@ -33,10 +34,10 @@ def check(net):
     network(net)
     settings = "graceful_restart = true\nlong_lived_stale_time = 14_400\nhold_time = 9"
     Cluster(net, 1, group("edges", "client", "ipv4", EDGES, settings)).settle()
-    frr, source = Frr(net, 1, FRR + " bgp graceful-restart preserve-fw-state\n" * CONTROL), net.peer("198.19.1.1", [V4])
+    frr, source = Frr(net, 1, FRR + " bgp graceful-restart preserve-fw-state\n" * PRESERVE), net.peer("198.19.1.1", [V4])
     source.send(source.announcement([route(V4, "20.0.0.0/24")]))
     assert until(has_route, 20)
-    time.sleep(float(os.environ.get("AGE_S", "3")))
+    time.sleep(130 if CONTROL else 3)
     net.sh(None, "ip link set r-eth1 nomaster")
     time.sleep(13)
     assert source.ended and frr.session()["bgpState"] != "Established" and has_route()

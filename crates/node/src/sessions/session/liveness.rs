@@ -180,24 +180,6 @@ impl Replica {
 }
 
 impl Session {
-    /// BFD with the C bit outlives its peer's restart. Any other may have begun anew, and would not be believed.
-    pub(super) fn inherit_bfd(&mut self, old: &mut Session) {
-        let wanted = self.peer.as_ref().and_then(|it| it.group.bfd);
-        let goes_on = |it: &mut Box<Liveness>| {
-            Some(it.settings) == wanted
-                && it.is_up()
-                && !it.is_expired
-                && it
-                    .machine
-                    .heard()
-                    .is_some_and(|(last, _)| last.is_independent)
-        };
-        if let Some(bfd) = old.bfd.take_if(goes_on) {
-            self.fsm.propose(Record::Bfd(bfd.recorded.map(Box::new)));
-            self.bfd = Some(bfd);
-        }
-    }
-
     pub(crate) fn has_bfd(&self) -> bool {
         self.fsm.is_routing() && (self.bfd.is_some() || self.replica.bfd.is_some())
     }

@@ -240,17 +240,33 @@ fn silence_after_an_admin_down_that_proves_nothing_ends_no_session() {
     assert!(ends.owner.fsm.established().is_some());
 }
 
-/// Bug 1119.
+/// Bug 1210.
 #[test]
-fn a_router_with_the_c_bit_is_found_dead_although_it_has_just_reconnected() {
+fn a_router_with_the_c_bit_may_return_with_a_new_bfd_session() {
     let mut ends = Ends::up("bfd.enabled = true", true, true);
     assert!(ends.owner.fsm.begin_restart(""));
     let replica = taken_over(Vec::new(), ends.now).replica;
     let mut next = Session::resume(replica, &ends.config, 1500, ends.now);
     next.inherit(&mut ends.owner);
-    (ends.owner, ends.is_heard) = (next, false);
-    ends.listen_for(SECOND);
-    assert!(ends.owner.fsm.has_ended());
+    ends.owner = next;
+    ends.router = bfd::Session::new(bfd::Timers::symmetric(2 * TICK, 3), 2);
+    ends.listen_for(3 * SECOND);
+    assert!(!ends.owner.fsm.has_ended() && ends.router_has_stayed_up());
+}
+
+/// Bug 1212.
+#[test]
+fn a_close_counts_as_silence_only_if_the_router_names_that_cause() {
+    let cease = |it| bmp::Ending::Received(Notification::cease(it).encode());
+    for (ending, is_silence) in [
+        (bmp::Ending::PeerClosed, false),
+        (cease(bgp::Cease::Collision), false),
+        (cease(bgp::Cease::BfdDown), true),
+    ] {
+        let mut ends = Ends::up("bfd.enabled = true", true, false);
+        ends.owner.note_ending(&ending, ends.now);
+        assert_eq!(ends.owner.silence(ends.now).is_some(), is_silence);
+    }
 }
 
 #[test]

@@ -113,20 +113,12 @@ impl Session {
         self.table.silence = Some((now.checked_sub(time).unwrap_or(now), now));
     }
 
-    /// A peer that is still heard may no longer hear us. If its BFD finds that, it may close without naming a cause.
+    /// A peer that is still heard may say that it no longer hears us.
     pub(super) fn note_ending(&mut self, ending: &Ending, now: Instant) {
-        let has_bfd = self.replica.bfd.is_some();
-        let may_be_deaf = match ending {
-            Ending::PeerClosed => has_bfd,
-            Ending::Received(message) => match message[bgp::HEADER_LEN..] {
-                // Hold Timer Expired, the Cease "BFD is down", and a Cease without a subcode.
-                [4, ..] | [6, 10, ..] => true,
-                [6, 0, ..] => has_bfd,
-                _ => false,
-            },
-            _ => false,
-        };
-        if may_be_deaf {
+        // Hold Timer Expired, and the Cease "BFD is down".
+        if let Ending::Received(message) = ending
+            && matches!(message[bgp::HEADER_LEN..], [4, ..] | [6, 10, ..])
+        {
             self.note_silence(self.replica.bfd_patience().unwrap_or_default(), now);
         }
     }
