@@ -70,9 +70,6 @@ def capture(path):
             continue
         if not re.fullmatch(r"[nm]\d-eth1", port):
             continue
-        # A shadow's nodes try source guard on each other, with probes of 128 bytes for the service address.
-        if protocol == 17 and to in SOURCES and len(packet) == 128:
-            continue
         if speaker != port[0]:
             speaker = port[0]
             note("speaker", port, protocol)

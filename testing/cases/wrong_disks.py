@@ -134,7 +134,11 @@ def rival_stops(site):
     for i in 0, 1:
         site.cut(i, 2, 3, 4)
     site.kill(0, 1)
+    # The command refuses while it hears the real cluster on the peers' segment.
+    assert "is serving" in site.recover(0, "n2", "n3", "n4")[1]
+    site.lab.on(0, "ip", "link", "set", "peer0", "down")
     assert not site.recover(0, "n2", "n3", "n4")[0]
+    site.lab.on(0, "ip", "link", "set", "peer0", "up")
     site.give_id(1)
     site.start(0, 1)
     assert site.settle(0)

@@ -89,7 +89,31 @@ impl Config {
     }
 
     /// This configuration with the zone, interface, gateways and their pins that `file` gives to these nodes.
+    /// The file may be out of date, so it replaces no pin, and must be right about the other nodes' gateways.
     pub fn with_machines(&self, file: &Config, names: &[String]) -> Result<Config, Error> {
+        let differs = |it: &&crate::Node| {
+            file.node(&it.name)
+                .is_some_and(|new| new.gateways != it.gateways)
+        };
+        if let Some(node) = self
+            .nodes
+            .iter()
+            .filter(differs)
+            .find(|it| !names.contains(&it.name))
+        {
+            let problem = format!(
+                "the file has other `gateways` for {} than were saved, so it may be out of date",
+                node.name
+            );
+            return Err(Error::new(
+                problem,
+                format!(
+                    "give that node {:?}, and check those of {}",
+                    node.gateways,
+                    names.join(", ")
+                ),
+            ));
+        }
         self.edit(|document| {
             let mut pins = Vec::new();
             for entry in node_entries(document)? {
@@ -111,6 +135,7 @@ impl Config {
                 let pinned = file.steering.gateway_macs.iter();
                 pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
             }
+            pins.retain(|pin| !self.steering.gateway_macs.contains_key(pin.0));
             for (gateway, mac) in pins {
                 let mac = mac.map(|it| format!("{it:02x}")).join(":");
                 document["steering"]["gateway_macs"][gateway.to_string()] = value(mac);
@@ -302,4 +327,24 @@ fn a_node_takes_the_pins_of_its_own_gateways_with_it() {
     let config = Config::parse(&format!("{text}{}{}", node(1), node(2))).unwrap();
     let pins = config.without_node("n1").unwrap().steering.gateway_macs;
     assert!(pins.values().map(|mac| mac[5]).eq([2, 3]));
+}
+
+/// Bug 1200.
+#[test]
+fn an_outdated_file_replaces_no_pin_and_no_common_gateway() {
+    let pinned = |mac: u8| {
+        let text = format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}\n\
+             node = [{{ name = 'a', address = '192.0.2.1:1' }}, {{ name = 'b', address = '192.0.2.2:1' }}]\n\
+             [steering]\ninterface = 'e'\ngateways = ['10.0.0.1']\ngateway_macs.'10.0.0.1' = '02:00:00:00:00:0{mac}'"
+        );
+        Config::parse(&text).unwrap()
+    };
+    let moved = |file: &Config| pinned(1).with_machines(file, &["a".to_owned()]);
+    assert_eq!(
+        moved(&pinned(2)).unwrap().steering.gateway_macs,
+        pinned(1).steering.gateway_macs
+    );
+    let other = Config::parse(&pinned(1).text().replace("10.0.0.1", "10.0.0.2"));
+    assert!(moved(&other.unwrap()).is_err());
 }

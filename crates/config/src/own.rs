@@ -94,6 +94,11 @@ impl OwnFile {
         }
     }
 
+    /// Whether the node's own entry could be read, which shows that this is a configuration at all.
+    pub fn has_entry(&self) -> bool {
+        self.own.is_some()
+    }
+
     /// Puts that in the place of what a `saved` configuration says. Its text stays as it is.
     pub fn amend(self, saved: &mut Config) {
         saved.is_standalone = self.is_standalone == Some(true);

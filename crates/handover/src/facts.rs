@@ -4,6 +4,8 @@ use crate::Status;
 
 /// It has ROAs.
 pub const ROAS: &str = "ROAs";
+/// Some cache keeps those up to date. Only a silent cluster names this.
+pub const CURRENT_ROAS: &str = "current ROAs";
 /// It has learned IGP costs.
 pub const COSTS: &str = "IGP costs";
 /// Those follow BGP-LS just now. Only a silent cluster names this.

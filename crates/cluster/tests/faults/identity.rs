@@ -391,7 +391,11 @@ fn a_lone_node_starts_only_with_its_line_and_takes_no_second_voter_while_it_has_
     (0..3).for_each(|node| waits_with(&world, node, "standalone = true"));
     for (is_standalone, voters) in [(true, 1), (false, 3)] {
         world.process(0).member.set_standalone(is_standalone);
-        world.run(ms(10_000));
+        match is_standalone {
+            true => world.run(ms(9000)),
+            false => _ = world.settle(),
+        }
+        world.run(ms(1000));
         assert_eq!(world.status(0).voters.len(), voters);
         assert!((0..3).all(|node| world.status(node).ready == (node < voters)));
         assert!(world.status(0).settled);

@@ -55,14 +55,21 @@ impl Worker {
 
     /// The [kinds](handover::facts) that the configuration asks for, each with whether this thread's shards go by it.
     pub fn wanted_facts(&self) -> Vec<(&'static str, bool)> {
-        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, ROAS};
+        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, CURRENT_ROAS, ROAS};
         let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
         let Some(((view, decider), facts)) = decider.zip(self.facts()) else {
             return vec![(APPLIED, false)];
         };
         let mut kinds = vec![(APPLIED, decider.shards.goes_by(&facts))];
         if view.config.rpki.is_some() {
-            kinds.push((ROAS, facts.roa_state() == RoaState::Loaded));
+            let has_roas = facts.roa_state() == RoaState::Loaded;
+            kinds.push((ROAS, has_roas));
+            if has_roas && !view.map.duty.speaks() {
+                let is_current = (facts.roa_summary().iter())
+                    .flat_map(|it| &it.caches)
+                    .any(|it| matches!(it.1, rib::facts::CacheState::InUse(_)));
+                kinds.push((CURRENT_ROAS, is_current));
+            }
         }
         if view.config.learns_igp() {
             let has_costs = facts.igp_prefixes().is_some();

@@ -40,6 +40,11 @@ impl Tap {
         self.changed.push_all(update);
     }
 
+    /// How many changes wait.
+    pub fn backlog(&self) -> usize {
+        self.changed.len()
+    }
+
     /// The size of the changes that wait.
     pub fn backlog_bytes(&self) -> usize {
         self.changed.size_bytes()

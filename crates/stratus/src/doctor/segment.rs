@@ -31,8 +31,6 @@ pub(crate) struct Exchange {
     pub(crate) others: Vec<Mac>,
     /// In each IP version, a peer's address and ours.
     pub(crate) packets: Vec<(IpAddr, IpAddr)>,
-    /// The packets are this long, if the interface allows.
-    pub(crate) most_bytes: u16,
 }
 
 /// A node announces a door, and sees whether the gateway then sends to it. Then its holder does the same.
@@ -101,10 +99,7 @@ impl Segment {
     /// For each of the others: whether its packets have come, in each IP version, and then its bundle.
     pub(crate) fn exchange(&mut self, exchange: &Exchange) -> Vec<Vec<bool>> {
         self.tester.mark = exchange.mark;
-        let (tester, mtu) = (
-            self.tester,
-            self.interface.mtu.min(exchange.most_bytes.into()) as u16,
-        );
+        let (tester, mtu) = (self.tester, self.mtu());
         let for_one = |&to: &Mac| {
             let packets = exchange
                 .packets
@@ -167,6 +162,11 @@ impl Segment {
         let has_moved = self.repeat(&[], 2 * ROUNDS, is_signal).then(draw)?;
         self.repeat(&signal, 3, |_| false);
         Some(has_moved)
+    }
+
+    /// Nodes agree on no MTU, and every Ethernet carries this one.
+    fn mtu(&self) -> u16 {
+        self.interface.mtu.min(1500) as u16
     }
 
     /// Sends the frames again and again, until `is_done`. Returns whether it came to that.

@@ -7,6 +7,9 @@ use rib::{RefreshEpoch, ShardId, StaleBelow, Tap};
 use super::{Replica, Session};
 use crate::upgrade::Departure;
 
+/// A stream that is further behind begins anew, which is the quicker way to catch up.
+const MOST_CHANGES: usize = 1 << 20;
+
 pub(super) struct Stream {
     tap: Tap,
     position: Position,
@@ -16,9 +19,10 @@ pub(super) struct Stream {
 
 #[inline]
 pub(super) fn note(stream: &mut Option<Box<Stream>>, update: &Update) {
-    if let Some(stream) = stream {
-        stream.tap.note(update);
-    }
+    stream.take_if(|it| {
+        it.tap.note(update);
+        it.tap.backlog() > MOST_CHANGES
+    });
 }
 
 impl Session {

@@ -113,10 +113,7 @@ impl Api {
         in_force: &Config,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
-        // A node that is out of service may have left the address on which it was last heard.
-        let (map, mut listening) = (self.view().await?.map, lock(&self.handle.listening).clone());
-        listening.retain(|name, _| map.tenure(NodeId::of(name)).is_some());
-        let kept = kept_by_rollback(in_force, &earlier, &listening);
+        let kept = kept_by_rollback(in_force, &earlier, &lock(&self.handle.listening));
         let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
         if kept.is_empty() {
             return Ok((earlier, names));

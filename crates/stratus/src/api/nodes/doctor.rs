@@ -162,8 +162,6 @@ impl<'a> Visit<'a> {
                     mark,
                     others,
                     packets: packets.clone(),
-                    // Nodes agree on no MTU, and every Ethernet carries this one.
-                    most_bytes: 1500,
                 }),
             )
         };

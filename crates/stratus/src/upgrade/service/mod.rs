@@ -1,7 +1,6 @@
 //! A node's answers to `stratus upgrade`. They have a thread to themselves, as a comparison takes long.
 
 mod configuration;
-mod data_path;
 mod duty;
 mod routes;
 mod sessions;

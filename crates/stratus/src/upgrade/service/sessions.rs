@@ -86,6 +86,25 @@ impl Service {
         .await
     }
 
+    pub(super) async fn reach(&self, peers: &[handover::Peer]) -> Result<Reply> {
+        let peers: Vec<_> = peers
+            .iter()
+            .map(|it| handover::parse(&it.address))
+            .collect::<Result<_>>()?;
+        let find = move |it: &mut node::Worker, now| it.first_out_of_reach(&peers, now);
+        match (self
+            .handle
+            .on_worker(self.handle.threads.of_steering(), find)
+            .await)
+            .map_err(failed)?
+        {
+            Some(peer) => Err(failed(format!(
+                "it has no path to {peer}; check its `interface`, its `gateways` and any uplinks"
+            ))),
+            None => Ok(Reply::default()),
+        }
+    }
+
     pub(super) async fn adopt(&self, all: Adopt) -> Result<Reply> {
         let corrections = all.corrections.into_iter().map(Corrections::new);
         let (request, corrections) = (
