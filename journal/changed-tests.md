@@ -322,3 +322,13 @@ A second reader, who wrote none of these changes, compared them with 97dcb383. T
 `a_sweep_may_be_decided_one_route_at_a_time` failed on [one seed](carrier.md), where a route had run out of fallbacks and waited for a barrier, as `select/proof.rs` intends.
 The model now allows that for a route that is parked, and still demands the right choice after one barrier. The seed is kept, and fails with the old model.
 A tester of the shards found the cause and proposed this change, and somebody else checked and made it.
+
+## Five that followed changes of voters, disks and recovery
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `a_lone_node_starts_only_with_its_line_…` | Nodes that are no voters must not be ready (bug 975). | A second reader found it slightly weaker, so it settles again once they are voters. |
+| `disks_that_fill_up_after_a_removal_hold_nothing_up` | A node that never saved must join without serving (bug 976). | The same reader asked for no change. |
+| `a_caller_that_may_not_join_is_told_why` | The refusal must not have the id (bug 985). | It now matches the whole phrase, as that reader asked. |
+| the lab's and the audit's wait for a settled cluster | The new state `unsaved` counts as serving, as such a node did before (bug 974). | Not read yet. |
+| `wrong_disks.py rival_stops` | It takes the peer interface down for its mistaken recovery (bug 1207). | Not read yet. |

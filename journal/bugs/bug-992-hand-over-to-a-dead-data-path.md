@@ -6,7 +6,7 @@
 
 **The cause.** A shadow checked only its carrier and its gateway, and IP source guard passes ARP.
 
-**The fix.** Before the pause, the new nodes send each other small packets from the service addresses, and a frame without IP. The hand-over waits, and is then
+**The fix that was tried.** Before the pause, the new nodes send each other small packets from the service addresses, and a frame without IP. The hand-over waits, and is then
 refused, if only the frame arrives.
 
 **The test.** The case `hand_over_to_a_dead_data_path`.
@@ -15,3 +15,6 @@ refused, if only the frame arrives.
 isolated ports. A probe through the router comes back to the old cluster, which would have to report it.
 
 **Wrong guesses.** To hand the sessions back if no peer acknowledges. That takes a whole copy of the routes, which can outlast a hold time.
+
+**Undone, so the bug is open.** It barred sound hand-overs (bugs 1202 and 1203). Both were mended in [the patch](../../experiments/shadow-probes.patch), but a
+fabric that learns addresses from data packets might move the service address to a shadow, even in `upgrade check`. That was not tried.
