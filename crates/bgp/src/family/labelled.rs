@@ -269,8 +269,8 @@ impl Codec for Labelled {
         true
     }
 
-    /// Labelled unicast carries the loopbacks through which the other routes are resolved. With 6PE it has a whole table besides.
-    fn is_urgent(&self, key: &[u8]) -> bool {
-        !self.has_rd() && self.prefix(key).is_some_and(|it| it.len() == it.max_len())
+    /// Labelled unicast carries the loopbacks through which the other routes are resolved.
+    fn is_urgent(&self, _: &[u8]) -> bool {
+        !self.has_rd()
     }
 }

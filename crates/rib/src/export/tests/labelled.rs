@@ -1,14 +1,19 @@
-//! Labelled unicast, whose host routes are urgent.
+//! Labelled unicast, whose routes are urgent.
 
 use bgp::{Families, Family, Key, Opaque, OpaquePayload, Route};
 
 use super::{bench::*, wire::TestPath};
 use crate::{BatchWriter, DecisionWriter, Pace, Path, Recipient};
 
-fn decide(bench: &mut Bench, routes: impl Iterator<Item = (u32, TestPath)>) {
+fn host(n: u32) -> Key {
+    let name = format!("ipv4-labelled:{}/32", prefix(n).address());
+    name.parse().unwrap()
+}
+
+fn decide(bench: &mut Bench, routes: impl Iterator<Item = (Key, TestPath)>) {
     let mut batch = BatchWriter::default();
     for (
-        n,
+        key,
         TestPath {
             source,
             role,
@@ -17,9 +22,6 @@ fn decide(bench: &mut Bench, routes: impl Iterator<Item = (u32, TestPath)>) {
         },
     ) in routes
     {
-        let key: Key = format!("ipv4-labelled:{}/32", prefix(n).address())
-            .parse()
-            .unwrap();
         let route = Route::<Opaque> {
             key: key.of::<Opaque>().unwrap(),
             payload: OpaquePayload::of_labels(&[16]),
@@ -70,7 +72,10 @@ fn urgent_routes_under_churn_fill_no_more_than_a_peers_room_and_its_table_ends()
         ..Pace::AT_ONCE
     };
     for turn in 0..30 {
-        decide(&mut bench, (0..300).map(|n| (n, path(SOURCE, n, turn))));
+        decide(
+            &mut bench,
+            (0..300).map(|n| (host(n), path(SOURCE, n, turn))),
+        );
         let bytes = pulled_bytes(&mut bench, &mut peer, pace);
         assert!(bytes <= 3 * pace.step_bytes, "{bytes} bytes in turn {turn}");
     }
@@ -92,8 +97,28 @@ fn a_change_of_aigp_alone_is_not_sent_over_ebgp() {
     let is_sent = [10, 20].map(|metric| {
         let mut path = path(SOURCE, 0, 0);
         path.attrs.others = vec![0x80, 26, 11, 1, 0, 11, 0, 0, 0, 0, 0, 0, 0, metric];
-        decide(&mut bench, [(0, path)].into_iter());
+        decide(&mut bench, [(host(0), path)].into_iter());
         pulled_bytes(&mut bench, &mut peer, Pace::AT_ONCE) > 50
     });
     assert_eq!(is_sent, [true, false]);
+}
+
+/// Bug 1184.
+#[test]
+fn a_labelled_route_that_returns_from_another_origin_is_only_replaced() {
+    let [replaced, returned] = [false, true].map(|leaves| {
+        let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1));
+        let key = || "ipv4-labelled:10.0.0.0/24".parse::<Key>().unwrap();
+        decide(&mut bench, [(key(), path(SOURCE, 1, 0))].into_iter());
+        pulled_bytes(&mut bench, &mut peer, Pace::AT_ONCE);
+        if leaves {
+            let mut batch = BatchWriter::default();
+            batch.withdraw(key());
+            bench.apply(batch);
+        }
+        decide(&mut bench, [(key(), path(SOURCE, 2, 0))].into_iter());
+        pulled_bytes(&mut bench, &mut peer, Pace::AT_ONCE)
+    });
+    assert!(replaced > 0);
+    assert_eq!(returned, replaced);
 }
