@@ -332,3 +332,11 @@ A tester of the shards found the cause and proposed this change, and somebody el
 | `a_caller_that_may_not_join_is_told_why` | The refusal must not have the id (bug 985). | It now matches the whole phrase, as that reader asked. |
 | the lab's and the audit's wait for a settled cluster | The new state `unsaved` counts as serving, as such a node did before (bug 974). | Not read yet. |
 | `wrong_disks.py rival_stops` | It takes the peer interface down for its mistaken recovery (bug 1207). | Not read yet. |
+
+## Markers at a PE that has hung up
+
+For [bug 1183](bugs/bug-1183-memberships-case-fails-by-itself.md), `memberships_at_random.py` no longer judges an End-of-RIB or EoRR once its PE has ended (6e632aef). A second reader, who did not write that, read it and did not run it.
+
+**The old test was wrong, and the new one is as strict.** `judge` already dropped the routes of an ended PE, so such a marker was held against a table that lacked what came before it.
+Only the rest of one last read is let off. A marker ahead of a NOTIFICATION or a close by Stratus is still judged, as messages are taken in order, and `compare` still fails on every session that the test did not end itself.
+The PE's next session must still get its VPN End-of-RIB and the exact table. Seed, load and limits are unchanged.

@@ -10,4 +10,4 @@
 
 **Cost.** A hand-over from 0.2.0 does not compare the originated route, so such a peer gets the attribute only with a refresh.
 
-**Test.** `an_originated_default_route_is_marked_as_our_role_requires`, and `default_route_lacks_only_to_customer.py`.
+**Test.** `an_originated_default_route_is_marked_as_our_role_requires`, and `default_route_lacks_only_to_customer.py`. The first fails without the call of `release`.
