@@ -96,6 +96,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What may the others do while a slot has no copy in reach? | [slots-out-of-reach](slots-out-of-reach.md) |
 | What survives a loss of power, and why can no rival cluster form? | [generations](generations.md) |
 | Why is a cluster created once, and how do its voters change? | [cluster-identity](cluster-identity.md) |
+| What keeps a removed node's key from forging a configuration? | [secret-after-removal](secret-after-removal.md) |
 | How do sessions move to a release with another protocol? | [upgrade](upgrade.md) |
 | Who decides that a node may stop, and how do survivors go on? | [maintenance](maintenance.md) |
 | How does a configuration of 50 MB reach every node? | [long-configuration](long-configuration.md) |
@@ -125,7 +126,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How do sixty customers share one policy, and where does our default route live? | [policy-for-many-peers](policy-for-many-peers.md) |
 | How are flaps and each peer's routes counted across nodes? | [watching-peers](watching-peers.md) |
 | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
-| What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md) |
+| What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md), [end-of-rib-waits](end-of-rib-waits.md) |
 | When may End-of-RIB be sent? | [end-of-rib-waits](end-of-rib-waits.md) |
 | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
 | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
@@ -137,6 +138,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | --- | --- |
 | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
 | Does release 0.2 keep its promises? | [last-check-of-0.2](last-check-of-0.2.md), [cases-of-0.2](cases-of-0.2.md) |
+| What have the fixes since 0.2.0 cost, and which were undone? | [fixes-after-0.2](fixes-after-0.2.md) |
 | Do the operator's tools and the installation do what was asked? | [operators-check](operators-check.md) |
 | Can a newcomer follow the manual? | [reading-the-manual](reading-the-manual.md) |
 | Which suspected faults were tried? | [doubts](doubts.md) |

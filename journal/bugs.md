@@ -1,8 +1,9 @@
 # The bugs
 
-Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest were found while mending these.
+Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest up to 881 were found while mending these.
+Bugs 900 to 1130 were found at 2595a5b0, and later ones by testers of those fixes.
 Each file says how the bug showed, its cause, its fix, its test and its cost, and what a second reader tried against the fix. Some fixes were only read.
-[The cases](../testing/cases) reproduce them on real processes, and [the known issues](../docs/known-issues.md) describe the open ones.
+[The cases](../testing/cases) reproduce them on real processes, and [the known issues](../README.md#known-issues) describe the open ones.
 
 | bug | | |
 | --- | --- | --- |
@@ -51,7 +52,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 43 | [after a pause a healthy node had no BFD, and its route flapped again](bugs/bug-43-bfd-after-a-pause.md) | mended |
 | 44 | [on cards of 30 Mbit/s, one peer's flood had a healthy node taken out](bugs/bug-44-flood-on-narrow-cards.md) | mended |
 | 45 | [a client was closed for another peer's withdrawals](bugs/bug-45-silent-first-table.md) | mended |
-| 46 | [attackers in a range harmed its honest clients](bugs/bug-46-same-range.md) | mended |
+| 46 | [attackers in a range harmed its honest clients](bugs/bug-46-same-range.md) | **open in part** |
 | 47 | [a long import policy had nodes taken out](bugs/bug-47-long-import-policy.md) | **open in part** |
 | 48 | [`diff` missed what more paths take](bugs/bug-48-more-paths-diff.md) | mended |
 | 49 | [`diff` missed sessions that `ttl_security` would end](bugs/bug-49-ttl-of-first-data.md) | mended |
@@ -111,7 +112,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 103 | [a cut at the leader's zone took up to twice the promised half second](bugs/bug-103-cut-timed-afresh.md) | mended |
 | 104 | [beyond the distance that the default timers are for, a cut takes longer than half a second](bugs/bug-104-far-zones.md) | **open** |
 | 105 | [a cluster was founded after `cluster recover` had failed](bugs/bug-105-founding-after-a-failed-recover.md) | mended |
-| 106 | [a removed node was believed if a rewritten file named it](bugs/bug-106-removed-node-in-a-rewritten-file.md) | not mended: now a stated assumption |
+| 106 | [a removed node was believed if a rewritten file named it](bugs/bug-106-removed-node-in-a-rewritten-file.md) | **open in part** |
 | 107 | [a stop on a cut-off node reset sessions that the majority served](bugs/bug-107-stop-in-a-minority.md) | mended |
 | 108 | [`cluster stop` left one node running if the operator hung up](bugs/bug-108-stop-half-way.md) | mended |
 | 109 | [a recovery with one survivor kept a change on trial](bugs/bug-109-lone-survivor-on-trial.md) | mended |
@@ -352,8 +353,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 344 | [when all peers reconnected at once, the tables took up to 48 s](bugs/bug-344-reconnects-take-a-pass-each.md) | mended |
 | 345 | [when input went quiet, a crawling client was closed for prefixes that came and went](bugs/bug-345-lull-closes-a-crawler.md) | mended |
 | 346 | [the second of two operators who rolled back one change put it back](bugs/bug-346-second-rollback.md) | mended |
-| 347 | [machines whose names had passed to others founded a rival](bugs/bug-347-moved-nodes-found-a-rival.md) | mended |
-| 348 | [after a change of authority, former or restored nodes could found a rival](bugs/bug-348-new-authority-lets-a-rival-form.md) | mended; the rest is an assumption |
+| 347 | [machines whose names had passed to others founded a rival](bugs/bug-347-moved-nodes-found-a-rival.md) | **open in part** |
+| 348 | [after a change of authority, former or restored nodes could found a rival](bugs/bug-348-new-authority-lets-a-rival-form.md) | **open in part** |
 | 349 | [a node still guessed its own entry from a refused file](bugs/bug-349-next-entry-spills-into-own.md) | mended |
 | 350 | [a `name` in a `[[peer]]` kept a cluster of one down](bugs/bug-350-named-peer-keeps-lone-node-down.md) | mended |
 | 351 | [the release before could not roll back a confirmed change](bugs/bug-351-way-back-breaks-rollback.md) | mended |
@@ -424,7 +425,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 416 | [a forged reset took the Cease from a peer that was disabled in a takeover](bugs/bug-416-far-reset-displaces-a-cease.md) | mended |
 | 417 | [removed machines with old images passed a member over, and founded a rival](bugs/bug-417-old-images-pass-a-member-over.md) | mended |
 | 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bugs/bug-418-missing-goes-with-its-keeper.md) | mended |
-| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bugs/bug-419-zones-set-while-a-node-is-away.md) | mended |
+| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bugs/bug-419-zones-set-while-a-node-is-away.md) | **open in part** |
 | 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bugs/bug-420-lost-reviews-starve-markers.md) | mended |
 | 421 | [`events --follow` did not say that a node had fallen silent](bugs/bug-421-follower-misses-a-silent-node.md) | mended |
 | 422 | [a lone survivor said that a change was on a majority of the disks](bugs/bug-422-lone-survivor-claims-most-disks.md) | mended |
@@ -462,7 +463,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 454 | [adding nodes to a cluster that is nearly full can have idle feeds closed](bugs/bug-454-growth-closes-idle-feeds.md) | mended |
 | 455 | [two removed machines kept a cluster of two down](bugs/bug-455-two-removed-nodes-keep-a-pair-down.md) | mended |
 | 456 | [under attack, restarts and changes of policy, bystanders are sent routes twice](bugs/bug-456-repeats-under-attack.md) | **open** |
-| 457 to 460 | [slow clients were sent repeats, and withdrawals of routes that they never had](bugs/bug-457-needless-updates.md) | mended |
+| 457 to 460 | [slow clients were sent repeats, and withdrawals of routes that they never had](bugs/bug-457-needless-updates.md) | **open in part** |
 | 461 | [a VPN route with two labels became another route](bugs/bug-461-label-stacks.md) | mended |
 | 462 | [a mapped next hop missed the costs and terms of its IPv4 address](bugs/bug-462-mapped-next-hop.md) | mended |
 | 463 | [a next hop that was not listed cost 0, and won](bugs/bug-463-unlisted-next-hop.md) | mended |
@@ -486,13 +487,11 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 481 | [disks of formats 1 and 3 are called corrupt](bugs/bug-481-old-disks-are-called-corrupt.md) | mended |
 | 482 | [flaps that follow each other are each sent in full](merging-floods.md) | mended |
 | 530 | [a peer that was down had no metric, and one flapper filled `events`](bugs/bug-530-down-peers-are-invisible.md) | mended |
-| 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | mended, with a setting |
-| 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | open |
-| 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | mended |
+| 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | **open in part** |
+| 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | **open in part** |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | mended |
 | 545 | [slow readers were closed for the chunks that silent clients kept](bugs/bug-545-silent-clients-pin-more-than-they-owe.md) | mended |
 | 546 | [a new copy dropped the passes that a takeover added](bugs/bug-546-joiner-drops-a-members-passes.md) | mended |
-| 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | open |
 | 540 | [IPv6 fragments were never reassembled](bugs/bug-540-ipv6-fragments-are-misread.md) | mended |
 | 542 | [clients are behind for over 30 s after crowded routes have churned](bugs/bug-542-late-after-crowded-routes.md) | open |
 | 541 | [`config diff` added the old IGP costs to AIGP](bugs/bug-541-preview-keeps-old-costs-in-aigp.md) | mended |
@@ -551,5 +550,245 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 | 880 | [two programs with different heartbeats had one protocol version](last-check-of-0.2.md#after-the-pings-the-vpls-blocks-and-the-faster-searches) | mended |
 | 881 | [a removal is still refused after a partition has healed](last-check-of-0.2.md#the-final-program) | **open** |
+| 900 | [a minority answered a membership with routes that the majority had withdrawn](bugs/bug-900-minority-answers-a-membership.md) | mended |
+| 901 | [clients that read at once get duplicates while others lag](bugs/bug-901-prompt-clients-get-duplicates.md) | mended |
+| 902 | [single changes do not overtake a slow client's table](bugs/bug-902-changes-wait-for-a-slow-table.md) | mended |
+| 903 | [a slow client lacks a prefix that has returned from another origin](bugs/bug-903-returned-prefix-is-missing.md) | **open in part** |
+| 904 | [clients lose their default route while `default_originate` is added](bugs/bug-904-gap-before-the-originated-default.md) | mended |
+| 905 | [the originated default route goes back to its old next hop](bugs/bug-905-originated-default-steps-back.md) | mended |
+| 906 | [a change of IGP cost took the ACCEPT_OWN preference from a VPN path](bugs/bug-906-igp-change-forgets-accept-own.md) | mended |
+| 907 | [AIGP 5000 beat AIGP 10](bugs/bug-907-aigp-ignored-for-unlisted-next-hops.md) | mended |
+| 908 | [a takeover forgot a PE's End-of-RIB for RT-constrain](bugs/bug-908-takeover-forgets-end-of-memberships.md) | mended |
+| 909 | [one PE's hidden membership took another's away](bugs/bug-909-hidden-membership.md) | mended |
+| 910 | [an SR policy from eBGP lost its path, and replaced a good one](bugs/bug-910-sr-policy-without-a-path.md) | mended |
+| 911 | [a VPN route whose second label was under 48 could not be withdrawn](bugs/bug-911-ambiguous-stack-leaves-a-dead-route.md) | mended |
+| 912 | [a label without its bottom-of-stack bit made a default route](bugs/bug-912-label-without-bottom-bit.md) | **open** |
+| 913 | [moved route is withdrawn first](../testing/cases/moved_route_is_withdrawn_first.py) | **open** |
+| 914 | [a first table holds up the changes of other families](bugs/bug-914-first-table-holds-up-other-families.md) | mended |
+| 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | mended |
+| 916 | [the withdrawal of an old VPLS block took the new one away](bugs/bug-916-old-vpls-block.md) | mended |
+| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | **open in part** |
+| 918 | [the originated default route lacks ONLY_TO_CUSTOMER](bugs/bug-918-originated-default-lacks-otc.md) | mended |
+| 919 | [a router is sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | **open** |
+| 920 | [rejected membership brings another vpn](../testing/cases/rejected_membership_brings_another_vpn.py) | **open** |
+| 921 | [a VPN route refresh went unanswered in a session's first minute](bugs/bug-921-refresh-waits-for-memberships.md) | mended |
+| 922 | [a restarted PE and Stratus each waited for the other's End-of-RIB](bugs/bug-922-restarted-pe-waits-a-minute.md) | mended |
+| 923 | [a PE on IPv6 was sent memberships with an IPv4 next hop](bugs/bug-923-membership-next-hop.md) | mended |
+| 924 | [accept own does nothing for a non client](../testing/cases/accept_own_does_nothing_for_a_non_client.py) | **open** |
+| 925 | [a reset right behind the KEEPALIVE dropped stale routes](bugs/bug-925-quick-second-reset-drops-stale-routes.md) | mended |
+| 926 | [a quick restart of the cluster failed a live peer's BFD](bugs/bug-926-quick-cluster-restart-fails-bfd.md) | mended |
+| 927 | [a growing table counted as complete](bugs/bug-927-growing-table-counts-as-complete.md) | mended |
+| 928 | [an outage beyond the gateway ended kept routes](bugs/bug-928-outage-beyond-the-gateway-ends-kept-routes.md) | mended |
+| 929 | [a short outage of the links deferred nothing](bugs/bug-929-short-link-outage-defers-nothing.md) | mended |
+| 930 | [End-of-RIB came before the ROAs](bugs/bug-930-end-of-rib-comes-before-the-roas.md) | mended |
+| 931 | [End-of-RIB came before the costs had all producers' tables](bugs/bug-931-end-of-rib-before-the-igp-is-whole.md) | mended |
+| 932 | [`upgrade force` ended kept routes](bugs/bug-932-force-ends-kept-routes.md) | mended |
+| 933 | [a brief return cut the long-lived stale time](bugs/bug-933-brief-return-cuts-the-stale-time.md) | mended |
+| 934 | [one lossy node switched BFD off](bugs/bug-934-lossy-bystander-switches-bfd-off.md) | mended |
+| 935 | [a dead gateway switched BFD off](bugs/bug-935-dead-gateway-switches-bfd-off.md) | mended |
+| 936 | [two clusters that restarted together left a gap](bugs/bug-936-two-clusters-restart-with-a-gap.md) | mended |
+| 937 | [an absent peer froze graceful clients](bugs/bug-937-absent-peer-freezes-graceful-clients.md) | mended |
+| 938 | [an old disk deferred all tables](bugs/bug-938-old-disk-defers-all-tables.md) | mended |
+| 939 | [a churning feed held the deferral](bugs/bug-939-churning-feed-holds-the-deferral.md) | mended |
+| 940 | [a rolling restart renewed the deferral](bugs/bug-940-rolling-restart-renews-the-deferral.md) | mended |
+| 941 | [a stale mark from import policy hid the backup](bugs/bug-941-imported-stale-mark-hides-the-backup.md) | mended |
+| 942 | [disabled BFD still ended sessions](bugs/bug-942-disabled-bfd-still-ends-sessions.md) | mended |
+| 943 | [a slow peer was told Down on its return](bugs/bug-943-slow-bfd-is-told-down-on-return.md) | mended |
+| 944 | [withdrawn NO_LLGR routes still counted](bugs/bug-944-withdrawn-no-llgr-routes-count.md) | mended |
+| 945 | [AdminDown without our discriminator closed the session](bugs/bug-945-admin-down-without-discriminator.md) | mended |
+| 946 | [the advised stop ended graceful restart](bugs/bug-946-advised-stop-ends-graceful-restart.md) | mended |
+| 947 | [a move made a restart a collision](bugs/bug-947-move-makes-a-restart-a-collision.md) | mended |
+| 948 | [the manual promised too much of an early BoRR](bugs/bug-948-early-refresh-keeps-omitted-routes.md) | mended |
+| 949 | [FRR dropped EVPN routes in a restart](bugs/bug-949-frr-drops-evpn-in-a-cluster-restart.md) | mended |
+| 950 | [a dead designated router stayed the root](bugs/bug-950-dead-root.md) | **open in part** |
+| 951 | [a busy IGP withdrew the routes of living PEs](bugs/bug-951-torn-topology.md) | mended |
+| 952 | [a change of import policy published half a topology](bugs/bug-952-import-change-learns-half-an-igp.md) | mended |
+| 953 | [a border router that redistributed the root's loopback became the root](bugs/bug-953-another-advertiser-becomes-the-root.md) | mended |
+| 954 | [a new location was first sent the best paths of no costs](bugs/bug-954-new-location-sends-wrong-exits.md) | mended |
+| 955 | [a prefix advertised as unreachable revived a dead PE](bugs/bug-955-unreachable-prefix.md) | mended |
+| 956 | [one node's broken path to the cache let invalid routes in](bugs/bug-956-cut-off-fetcher.md) | mended |
+| 957 | [a longer `rpki.expire` did not keep the ROAs](bugs/bug-957-expire-changed-in-an-outage.md) | mended |
+| 958 | [a Serial Notify that crossed a query failed a sound cache](bugs/bug-958-serial-notify-fails-a-cache.md) | mended |
+| 959 | [one peer's long routes restarted each BMP speaker in turn](bugs/bug-959-long-routes-restart-bmp-speakers.md) | mended |
+| 960 | [one router's death on broadcast links froze the costs](bugs/bug-960-pseudonodes-counted-as-routers.md) | mended |
+| 961 | [a failover froze the costs for as long as the IGP was busy](bugs/bug-961-failover-freezes-the-igp.md) | mended |
+| 962 | [two producers that disagreed made best paths flap for ever](bugs/bug-962-disagreeing-producers.md) | mended |
+| 963 | [a link without a metric cost nothing](bugs/bug-963-link-without-a-metric.md) | mended |
+| 964 | [a cold start without a cache sent invalid routes](bugs/bug-964-cold-start-without-a-cache.md) | mended |
+| 965 | [the five minutes of doubt began again at a failover](bugs/bug-965-failover-restarts-the-igp-doubt.md) | mended |
+| 966 | [a shared BGP-LS attribute took the computing node past its budget](bugs/bug-966-link-state-attribute-passes-the-budget.md) | mended |
+| 967 | [slow collectors took half of the speaker's budget](bugs/bug-967-bmp-queue-passes-its-share.md) | mended |
+| 968 | [one new ROA silenced BMP for over 32 s](bugs/bug-968-one-roa-silences-bmp.md) | mended |
+| 969 | [pre-policy routes had a well-known attribute 255](bugs/bug-969-bmp-sends-a-private-attribute.md) | mended |
+| 970 | [a collector got nothing while only the speaker's packets were lost](bugs/bug-970-cut-off-bmp-speaker.md) | mended |
+| 971 | [a reset hid a graceful peer's NOTIFICATION from BMP](bugs/bug-971-reset-hides-the-notification.md) | mended |
+| 972 | [a moved BMP connection often had no Termination](bugs/bug-972-moved-bmp-connection-lacks-termination.md) | mended |
+| 973 | [the manual misdescribed BMP's retries](bugs/bug-973-bmp-retries.md) | mended |
+| 974 | [the backup of an `up` node lacked a confirmed change](bugs/bug-974-backup-of-an-up-node-is-stale.md) | mended |
+| 975 | [nodes that were no voters kept a second cluster, which undid a confirmed change](bugs/bug-975-nodes-without-a-vote-undo-a-change.md) | mended |
+| 976 | [the restart of a node that was no voter ended every session](bugs/bug-976-node-without-a-vote-stops-the-cluster.md) | mended |
+| 977 | [a rollback that was not saved exited with 0](bugs/bug-977-unsaved-rollback-succeeds.md) | mended |
+| 978 | [a file with two `id` lines started the old cluster](bugs/bug-978-second-id-line-revives-the-old-cluster.md) | mended |
+| 979 | [a recovery on a node that had missed a growth lost confirmed changes](bugs/bug-979-recovery-from-before-a-growth.md) | **open in part** |
+| 980 | [a recovery went ahead beside nodes that answered on their second addresses](bugs/bug-980-recovery-ignores-the-second-address.md) | mended |
+| 981 | [a long list before the first heading turned a recovery's check off](bugs/bug-981-long-list-turns-the-check-off.md) | mended |
+| 982 | [pinned gateways barred a recovery, a restore and a removal](bugs/bug-982-pinned-gateways-bar-a-recovery.md) | mended |
+| 983 | [a cluster served by an expired trial after a loss of power](bugs/bug-983-expired-trial-serves.md) | mended |
+| 984 | [a removed node kept its rights on an open upgrade connection](bugs/bug-984-removed-node-reads-new-passwords.md) | mended |
+| 985 | [a cluster told its id to nodes that it did not have](bugs/bug-985-removed-node-learns-the-new-id.md) | mended |
+| 986 | [an interrupted `upgrade check` took the serving nodes past their budget](bugs/bug-986-interrupted-check-grows-nodes.md) | mended |
+| 987 | [a restore onto other machines kept the old gateways](bugs/bug-987-restore-keeps-the-old-gateways.md) | mended |
+| 988 | [a foreign disk with a small budget hid the id in a long file](bugs/bug-988-foreign-disk-hides-the-id.md) | mended |
+| 989 | [a mistake elsewhere in the file cost a node its second address](bugs/bug-989-mistake-drops-the-second-path.md) | mended |
+| 990 | [sessions moved to a cluster without ROAs](bugs/bug-990-hand-over-without-roas.md) | mended |
+| 991 | [going back revived the IGP costs of the first hand-over](bugs/bug-991-going-back-revives-old-igp-costs.md) | mended |
+| 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | **open in part** |
+| 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | **open in part** |
+| 994 | [slow disks outlast the pause](../testing/cases/slow_disks_outlast_the_pause.py) | **open** |
+| 995 | [lost machine delays the takeover](../testing/cases/lost_machine_delays_the_takeover.py) | **open** |
+| 996 | [backlog gets slow clients closed](../testing/cases/backlog_gets_slow_clients_closed.py) | **open** |
+| 997 | [the backup of a released cluster was restored as a silent cluster](bugs/bug-997-restore-is-silent.md) | mended |
+| 998 | [a released cluster confirmed a `peer disable`](bugs/bug-998-released-cluster-confirms-a-disable.md) | mended |
+| 999 | [a hand-over made the shadow's unconfirmed change permanent](bugs/bug-999-hand-over-confirms-a-trial.md) | mended |
+| 1000 | [if revision is not exact](../testing/cases/if_revision_is_not_exact.py) | **open** |
+| 1001 | [a rollback gave a stopped node its old address back](bugs/bug-1001-rollback-moves-a-stopped-node-back.md) | **open in part** |
+| 1002 | [one full disk bars changes after a restore](../testing/cases/one_full_disk_bars_changes_after_a_restore.py) | **open** |
+| 1003 | [`dump mrt /dev/stderr 2>>archive` replaced the archive](bugs/bug-1003-dump-replaces-an-appended-file.md) | mended |
+| 1004 | [`config check` quoted a password from a list](bugs/bug-1004-bracket-shows-a-password.md) | mended |
+| 1005 | [audit is not the clusters](../testing/cases/audit_is_not_the_clusters.py) | **open** |
+| 1006 | [upgrade is not audited](../testing/cases/upgrade_is_not_audited.py) | **open** |
+| 1007 | [init signs with a key that does not fit](../testing/cases/init_signs_with_a_key_that_does_not_fit.py) | **open** |
+| 1008 | [new tokens cannot be made on a node](../testing/cases/new_tokens_cannot_be_made_on_a_node.py) | **open** |
+| 1009 | [ingress address of a node is accepted](../testing/cases/ingress_address_of_a_node_is_accepted.py) | **open** |
+| 1010 | [released cluster misnumbers its history](../testing/cases/released_cluster_misnumbers_its_history.py) | **open** |
+| 1011 | [recovery does not name the kept state](../testing/cases/recovery_does_not_name_the_kept_state.py) | **open** |
+| 1012 | [previews and searches took long-lived stale routes for fresh ones](bugs/bug-1012-loss-guard-counts-on-stale-routes.md) | mended |
+| 1013 | [a new `ttl_security` ended a session by its BFD, unannounced](bugs/bug-1013-ttl-security-ends-a-session-by-bfd.md) | mended |
+| 1014 | [a change that cut peers off was not previewed](bugs/bug-1014-lost-gateway-passes-the-loss-guard.md) | mended |
+| 1015 | [the loss guard excused whatever an ADD-PATH peer lost beside its own best path](bugs/bug-1015-add-path-peer-passes-the-loss-guard.md) | mended |
+| 1016 | [the preview kept the capabilities of a session that the change resets](bugs/bug-1016-narrower-add-path-passes-the-loss-guard.md) | mended |
+| 1017 | [a term on RPKI was previewed without ROAs](bugs/bug-1017-new-rpki-passes-the-loss-guard.md) | mended |
+| 1018 | [the stale routes of a peer that a change resets were not counted as lost](bugs/bug-1018-reset-of-an-absent-peer-passes-the-loss-guard.md) | mended |
+| 1019 | [the loss guard let a peer lose all its routes if they were few](bugs/bug-1019-default-only-client-passes-the-loss-guard.md) | mended |
+| 1020 | [`--force` turned the loss guard off](bugs/bug-1020-force-for-a-fresh-file-skips-the-loss-guard.md) | mended |
+| 1021 | [opened import closes an unnamed peer](../testing/cases/opened_import_closes_an_unnamed_peer.py) | **open** |
+| 1022 | [the preview kept a filter of route targets that the change removes](bugs/bug-1022-diff-keeps-a-removed-rt-filter.md) | mended |
+| 1023 | [the preview ignored a change of `igp.routers`](bugs/bug-1023-diff-ignores-a-change-of-routers.md) | mended |
+| 1024 | [`diff` put a total loss on one line with a small one](bugs/bug-1024-diff-hides-a-total-loss-in-a-shared-line.md) | mended |
+| 1025 | [a membership could not be looked up as it is printed](bugs/bug-1025-membership-cannot-be-looked-up.md) | mended |
+| 1026 | [prompt peer is said to lag](../testing/cases/prompt_peer_is_said_to_lag.py) | **open** |
+| 1027 | [show policy counts for the last peer](../testing/cases/show_policy_counts_for_the_last_peer.py) | **open** |
+| 1028 | [`show policy` counted paths that nobody is offered](bugs/bug-1028-show-policy-counts-paths-that-nobody-is-offered.md) | mended |
+| 1029 | [`show route --to` lists AIGP for an eBGP peer](bugs/bug-1029-aigp-is-listed-for-ebgp.md) | mended |
+| 1030 | [flaps are forgotten](../testing/cases/flaps_are_forgotten.py) | **open** |
+| 1031 | [faulty updates vanish in a move](../testing/cases/faulty_updates_vanish_in_a_move.py) | **open** |
+| 1032 | [a disabled peer lost its group and description](bugs/bug-1032-disabled-peer-loses-its-name.md) | mended |
+| 1033 | [address with a family is no longest match](../testing/cases/address_with_a_family_is_no_longest_match.py) | **open** |
+| 1034 | [events omit sessions without a word](../testing/cases/events_omit_sessions_without_a_word.py) | **open** |
+| 1035 | [own default is in every rpki state](../testing/cases/own_default_is_in_every_rpki_state.py) | **open** |
+| 1036 | [doctor misses ipv6 forwarding](../testing/cases/doctor_misses_ipv6_forwarding.py) | **open** |
+| 1037 | [the manual's command for a peer's memberships listed none](bugs/bug-1037-manual-lists-no-memberships.md) | mended |
+| 1038 | [`import` printed the secret of a key chain](bugs/bug-1038-import-prints-a-key-string.md) | mended |
+| 1039 | [a variable of `+10` without quotes set the value](bugs/bug-1039-bare-plus-in-a-variable-sets-the-value.md) | mended |
+| 1040 | [a set's file lost the first of two lists of one name](bugs/bug-1040-set-file-drops-a-list-of-the-same-name.md) | mended |
+| 1041 | [`import` bound BIRD's `&&` before `||`](bugs/bug-1041-imported-bird-filter-binds-and-before-or.md) | mended |
+| 1042 | [an expanded list of large communities became a standard one](bugs/bug-1042-imported-large-list-becomes-a-standard-one.md) | mended |
+| 1043 | [`import` dropped FRR's handling of BLACKHOLE and GRACEFUL_SHUTDOWN](bugs/bug-1043-imported-frr-leaks-blackhole-routes.md) | mended |
+| 1044 | [an imported peer inherited its neighbours' limit](bugs/bug-1044-imported-peer-inherits-anothers-limit.md) | mended |
+| 1045 | [a limit at which Junos only warns ended the session](bugs/bug-1045-imported-junos-warning-ends-the-session.md) | mended |
+| 1046 | [Junos's route filters of one prefix changed their order](bugs/bug-1046-imported-junos-route-filters-change-order.md) | mended |
+| 1047 | [an imported flowspec controller was rejected](bugs/bug-1047-imported-flowspec-peer-is-rejected.md) | mended |
+| 1048 | [an imported community list stripped NO_EXPORT](bugs/bug-1048-imported-comm-list-strips-no-export.md) | mended |
+| 1049 | [BIRD's `net.type` missed labelled routes](bugs/bug-1049-imported-net-type-misses-labelled-routes.md) | mended |
+| 1050 | [BIRD's test of a single prefix matched VPN routes](bugs/bug-1050-imported-bird-filter-drops-vpn-defaults.md) | mended |
+| 1051 | [an assignment in a BIRD function was dropped](bugs/bug-1051-imported-bird-variable-loses-its-assignments.md) | mended |
+| 1052 | [a next hop for VPN routes was imported, and ignored](bugs/bug-1052-imported-next-hop-skips-vpn-routes.md) | mended |
+| 1053 | [an imported outbound map saw private AS numbers and the MED](bugs/bug-1053-imported-export-map-sees-private-ases-and-meds.md) | mended |
+| 1054 | [one BIRD session's cluster id became everyone's](bugs/bug-1054-imported-cluster-id-spreads-to-all.md) | mended |
+| 1055 | [imported ADD-PATH ignored its family](bugs/bug-1055-imported-add-paths-ignores-its-channel.md) | mended |
+| 1056 | [an imported map that tags and then denies let routes out](bugs/bug-1056-imported-tag-then-deny-lets-routes-out.md) | mended |
+| 1057 | [an imported BIRD filter took a missing MED for 0](bugs/bug-1057-imported-bird-filter-takes-no-med-for-0.md) | mended |
+| 1058 | [imported path masks missed AS_SETs](bugs/bug-1058-imported-path-mask-misses-as-sets.md) | mended |
+| 1059 | [a repeated `match` of FRR's was joined with the first](bugs/bug-1059-imported-repeated-match-needs-both.md) | mended |
+| 1060 | [entries that match nothing on FRR dropped routes](bugs/bug-1060-imported-dead-frr-entries-come-alive.md) | mended |
+| 1061 | [the name of a BIRD constant became the password](bugs/bug-1061-import-takes-a-name-for-the-password.md) | mended |
+| 1062 | [`compare --to` skipped every prefix in which the client's own path wins](bugs/bug-1062-compare-skips-the-clients-own-prefixes.md) | mended |
+| 1063 | [`compare --with` let the other's hold timer expire](bugs/bug-1063-compare-lets-its-hold-timer-expire.md) | mended |
+| 1064 | [`compare --mrt` misread a list that BIRD had emptied](bugs/bug-1064-compare-misreads-an-emptied-list.md) | mended |
+| 1065 | [`compare --mrt` left extended communities out, and did not say so](bugs/bug-1065-compare-is-blind-to-stripped-targets.md) | mended |
+| 1066 | [`compare` was blind to AIGP and CLUSTER_LIST](bugs/bug-1066-compare-is-blind-to-aigp.md) | mended |
+| 1067 | [`compare --mrt` blamed policy for a family that the dump lacked](bugs/bug-1067-compare-blames-birds-policy-for-ipv6.md) | mended |
+| 1068 | [`compare` minded the order of an AS_SET](bugs/bug-1068-compare-minds-the-order-of-a-set.md) | mended |
+| 1069 | [PEs with many memberships hung every node in turn](bugs/bug-1069-large-filters-change-together.md) | mended |
+| 1070 | [many targets make memberships late](../testing/cases/many_targets_make_memberships_late.py) | **open** |
+| 1071 | [one flowspec rule reset FRR clients every two seconds](bugs/bug-1071-path-ids-in-flowspec.md) | mended |
+| 1072 | [valid flowspec rule resets frr](../testing/cases/valid_flowspec_rule_resets_frr.py) | **open** |
+| 1073 | [a reflected default membership crashed GoBGP](bugs/bug-1073-reflected-default-ends-gobgp.md) | **open** |
+| 1074 | [peer in the rack follows a redirect](../testing/cases/peer_in_the_rack_follows_a_redirect.py) | **open** |
+| 1075 | [rolling restart outruns the fabric](../testing/cases/rolling_restart_outruns_the_fabric.py) | **open** |
+| 1076 | [signed peer without hold timer never returns](../testing/cases/signed_peer_without_hold_timer_never_returns.py) | **open** |
+| 1077 | [interface made anew ends all sessions](../testing/cases/interface_made_anew_ends_all_sessions.py) | **open** |
+| 1078 | [long keys of withdrawn routes take every node past its budget](bugs/bug-1078-withdrawn-long-keys.md) | mended |
+| 1079 | [hung thread is noticed late](../testing/cases/hung_thread_is_noticed_late.py) | **open** |
+| 1080 | [first path blocked outbound loses a node](../testing/cases/first_path_blocked_outbound_loses_a_node.py) | **open** |
+| 1081 | [beside slow clients, a restarted node takes minutes to rejoin](bugs/bug-1081-slow-rejoin-beside-slow-clients.md) | **open in part** |
+| 1100 | [new memberships keep End-of-RIB away](bugs/bug-1100-memberships-keep-end-of-rib-away.md) | mended |
+| 1101 | [a change of AIGP repeats routes on eBGP](bugs/bug-1101-aigp-change-repeats-routes.md) | mended |
+| 1102 | [a fifth filter of route targets waits for the whole first table](bugs/bug-1102-fifth-filter-waits.md) | mended |
+| 1103 | [discarded communities kept a dead route best](bugs/bug-1103-discarded-communities-keep-a-dead-route-best.md) | mended |
+| 1104 | [a deferral froze a surviving session](bugs/bug-1104-deferral-freezes-a-surviving-session.md) | mended |
+| 1110 | [a feed that was withdrawn on a live session froze half a topology](bugs/bug-1110-withdrawn-feed-freezes-half-an-igp.md) | **open** |
+| 1111 | [new ROAs had no effect for 32 s after an outage](bugs/bug-1111-outage-puts-new-roas-off.md) | mended |
+| 1112 | [ROAs expired before the backup cache was tried](bugs/bug-1112-roas-expire-beside-a-working-cache.md) | mended |
+| 1113 | [a collector lost the routes of a peer that returned without ADD-PATH](bugs/bug-1113-bmp-loses-routes-when-path-ids-go.md) | mended |
+| 1114 | [long-lived stale BGP-LS routes kept a dead PE in use](bugs/bug-1114-stale-topology-keeps-a-dead-pe.md) | **open** |
+| 1115 | [an idle collector that rebooted still counted as up](bugs/bug-1115-rebooted-collector.md) | mended |
+| 1116 | [an early Cease dropped stale routes](bugs/bug-1116-early-cease-drops-stale-routes.md) | mended |
+| 1117 | [producers that ended in turn left half an IGP](bugs/bug-1117-feeds-that-end-in-turn.md) | **open** |
+| 1118 | [the cluster's own outage counted as a producer's quiet](bugs/bug-1118-outage-passes-for-a-whole-igp.md) | mended |
+| 1119 | [a reconnection forgot that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | **open in part** |
+| 1120 | [a loss of power forgot a new source](bugs/bug-1120-power-loss-forgets-a-new-source.md) | **open** |
+| 1121 | [a restore on spare machines went ahead beside the running cluster](bugs/bug-1121-restore-elsewhere-ignores-the-running-cluster.md) | mended |
+| 1122 | [a mistake outside `[cluster]` kept a cluster of one down](bugs/bug-1122-mistake-hides-the-cluster-table.md) | mended |
+| 1123 | [a clock at 1970 kept the cluster from forming](bugs/bug-1123-clock-at-1970.md) | mended |
+| 1124 | [a recovery that failed left its node unable to save](bugs/bug-1124-failed-recovery-bars-saving.md) | mended |
+| 1125 | [a loss of power undid `init` and `dump mrt`](bugs/bug-1125-power-loss-undoes-init-and-dump.md) | mended |
+| 1126 | [a node that was waiting to stop broke a hand-over](bugs/bug-1126-waiting-sigterm-breaks-the-hand-over.md) | mended |
+| 1127 | [neither cluster spoke after the first path failed at the commit](bugs/bug-1127-hand-over-ignores-the-second-path.md) | mended |
+| 1128 | [all machines were replaced by ones that could not save](bugs/bug-1128-replaced-machines-never-save.md) | mended |
+| 1130 | [a panic in reading the topology ended each node in turn](bugs/bug-1130-outside-thread-had-no-guard.md) | mended |
+| 1140 | [a returning node was `up` before it had saved what it missed](bugs/bug-1140-returning-node-is-up-before-it-has-saved.md) | mended |
+| 1141 | [a mistyped BGP cluster id stopped a node](bugs/bug-1141-mistyped-cluster-id-stops-a-node.md) | mended |
+| 1142 | [empty files revived the old cluster after a restore](bugs/bug-1142-blank-file-revives-the-old-cluster.md) | mended |
+| 1150 | [a cut trunk failed BFD on the segment](bugs/bug-1150-trunk-cut-fails-bfd-on-the-segment.md) | mended |
+| 1151 | [a restarting router was told not to wait](bugs/bug-1151-restarting-router-is-told-not-to-wait.md) | mended |
+| 1152 | [enabling BFD again ended a session](bugs/bug-1152-bfd-enabled-again-ends-a-session.md) | mended |
+| 1153 | [a dead neighbour kept a refresh away](bugs/bug-1153-dead-neighbour-keeps-a-refresh-away.md) | **open** |
+| 1154 | [a bystander used up the deferral](bugs/bug-1154-bystander-uses-up-the-deferral.md) | mended |
+| 1155 | [a hand-over forgets who was cut off](bugs/bug-1155-hand-over-forgets-who-was-cut-off.md) | **open** |
+| 1156 | [disabled BFD expires at the peer](bugs/bug-1156-disabled-bfd-expires-at-the-peer.md) | **open in part** |
+| 1157 | [a young FRR loses its kept routes](bugs/bug-1157-young-frr-loses-its-kept-routes.md) | **open** |
+| 1160 | [a link that came up moved the root to the other site](bugs/bug-1160-rising-link-kills-the-root.md) | mended |
+| 1161 | [a withdrawn feed revived an old topology](bugs/bug-1161-withdrawn-feed-revives-an-old-igp.md) | mended |
+| 1162 | [refreshing a stale topology withdrew living PEs](bugs/bug-1162-refreshed-stale-topology.md) | mended |
+| 1163 | [a spare producer held End-of-RIB back](bugs/bug-1163-spare-producer-holds-end-of-rib-back.md) | mended |
+| 1164 | [a producer's graceful restart revived a dead PE](bugs/bug-1164-ended-producer-revives-a-dead-pe.md) | mended |
+| 1165 | [the doubt ran out while there was no feed](bugs/bug-1165-doubt-runs-out-without-a-feed.md) | mended |
+| 1170 | [`compare --to` took another's path for the client's own](bugs/bug-1170-compare-takes-anothers-path-for-the-clients.md) | mended |
+| 1171 | [a change of `rpki.caches` passed the loss guard](bugs/bug-1171-mended-cache-passes-the-loss-guard.md) | mended |
+| 1172 | [`import` dropped a client's flowspec validation without a line](bugs/bug-1172-imported-client-loses-its-flowspec-validation.md) | mended |
+| 1173 | [an imported `filter-list` rejected everything, and the file was not barred](bugs/bug-1173-imported-filter-list-rejects-everything.md) | mended |
+| 1174 | [`compare --mrt` succeeded if the old reflector rejected a whole family](bugs/bug-1174-compare-agrees-with-an-empty-table.md) | mended |
+| 1180 | [a burst of changes waits for a slow client's whole first table](bugs/bug-1180-burst-waits-for-a-slow-table.md) | mended |
+| 1181 | [a hand-over strands a default route](bugs/bug-1181-hand-over-strands-a-default-route.md) | mended |
+| 1182 | [a default route that is not sent is listed as sent](bugs/bug-1182-unsent-default-is-listed.md) | mended |
+| 1183 | [`memberships_at_random.py` can fail by itself](bugs/bug-1183-memberships-case-fails-by-itself.md) | mended |
+| 1190 | [an UPDATE that was treated as a withdrawal removed nothing if its label was new](bugs/bug-1190-malformed-update-leaves-the-old-label.md) | mended |
+| 1191 | [a PE whose first new connection broke was sent End-of-RIB for an empty VPN table](bugs/bug-1191-second-restart-gets-an-empty-table.md) | mended |
+| 1192 | [BIRD's stack of two labels became a prefix that nobody had announced](bugs/bug-1192-birds-stack-makes-a-phantom.md) | mended |
+| 1193 | [a withdrawal that repeated a stack removed a second route](bugs/bug-1193-repeated-stack-withdraws-two.md) | mended |
+| 1194 | [GoBGP's flowspec rule with an offset was changed](bugs/bug-1194-rule-with-an-offset.md) | mended |
+| 1195 | [a hand-over from 0.2.0 withdrew a route that had spare bits set](bugs/bug-1195-upgrade-withdraws-a-respelt-route.md) | mended |
+| 1196 | [the withdrawal of a newer VPLS block takes the older away](bugs/bug-1196-newer-vpls-block.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

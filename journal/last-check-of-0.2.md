@@ -72,7 +72,7 @@ The last two were read before they were committed.
 
 16 nodes, 1,200 clients or separate machines; families other than unicast, VPN, EVPN, RT-constrain and BGP-LS; BMP; packet floods and planted bugs (P6);
 bad disks after a loss of power, except in the rehearsal; a hand-over between two different programs; the rolling upgrade; the conversion from 0.1.0.
-The judges' own controls (`SPOIL`) were not run again, and no [known issue](../docs/known-issues.md) was aimed at.
+The judges' own controls (`SPOIL`) were not run again, and no [known issue](../README.md#known-issues) was aimed at.
 
 ## After the last fixes
 
