@@ -642,7 +642,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 989 | [a mistake elsewhere in the file cost a node its second address](bugs/bug-989-mistake-drops-the-second-path.md) | mended |
 | 990 | [sessions moved to a cluster without ROAs](bugs/bug-990-hand-over-without-roas.md) | mended |
 | 991 | [going back revived the IGP costs of the first hand-over](bugs/bug-991-going-back-revives-old-igp-costs.md) | mended |
-| 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | **open in part** |
+| 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | **open** |
 | 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | **open in part** |
 | 994 | [slow disks outlast the pause](../testing/cases/slow_disks_outlast_the_pause.py) | **open** |
 | 995 | [lost machine delays the takeover](../testing/cases/lost_machine_delays_the_takeover.py) | **open** |
@@ -651,7 +651,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 998 | [a released cluster confirmed a `peer disable`](bugs/bug-998-released-cluster-confirms-a-disable.md) | mended |
 | 999 | [a hand-over made the shadow's unconfirmed change permanent](bugs/bug-999-hand-over-confirms-a-trial.md) | mended |
 | 1000 | [if revision is not exact](../testing/cases/if_revision_is_not_exact.py) | **open** |
-| 1001 | [a rollback gave a stopped node its old address back](bugs/bug-1001-rollback-moves-a-stopped-node-back.md) | **open in part** |
+| 1001 | [a rollback gave a stopped node its old address back](bugs/bug-1001-rollback-moves-a-stopped-node-back.md) | **open** |
 | 1002 | [one full disk bars changes after a restore](../testing/cases/one_full_disk_bars_changes_after_a_restore.py) | **open** |
 | 1003 | [`dump mrt /dev/stderr 2>>archive` replaced the archive](bugs/bug-1003-dump-replaces-an-appended-file.md) | mended |
 | 1004 | [`config check` quoted a password from a list](bugs/bug-1004-bracket-shows-a-password.md) | mended |
@@ -746,7 +746,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1116 | [an early Cease dropped stale routes](bugs/bug-1116-early-cease-drops-stale-routes.md) | mended |
 | 1117 | [producers that ended in turn left half an IGP](bugs/bug-1117-feeds-that-end-in-turn.md) | **open** |
 | 1118 | [the cluster's own outage counted as a producer's quiet](bugs/bug-1118-outage-passes-for-a-whole-igp.md) | mended |
-| 1119 | [a reconnection forgot that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | **open in part** |
+| 1119 | [a reconnection forgets that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | **open** |
 | 1120 | [a loss of power forgot a new source](bugs/bug-1120-power-loss-forgets-a-new-source.md) | **open** |
 | 1121 | [a restore on spare machines went ahead beside the running cluster](bugs/bug-1121-restore-elsewhere-ignores-the-running-cluster.md) | mended |
 | 1122 | [a mistake outside `[cluster]` kept a cluster of one down](bugs/bug-1122-mistake-hides-the-cluster-table.md) | mended |
@@ -760,6 +760,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1140 | [a returning node was `up` before it had saved what it missed](bugs/bug-1140-returning-node-is-up-before-it-has-saved.md) | mended |
 | 1141 | [a mistyped BGP cluster id stopped a node](bugs/bug-1141-mistyped-cluster-id-stops-a-node.md) | mended |
 | 1142 | [empty files revived the old cluster after a restore](bugs/bug-1142-blank-file-revives-the-old-cluster.md) | mended |
+| 1144 | [a hand-over under a flood did not catch up in time](bugs/bug-1144-hand-over-under-a-flood.md) | mended |
 | 1150 | [a cut trunk failed BFD on the segment](bugs/bug-1150-trunk-cut-fails-bfd-on-the-segment.md) | mended |
 | 1151 | [a restarting router was told not to wait](bugs/bug-1151-restarting-router-is-told-not-to-wait.md) | mended |
 | 1152 | [enabling BFD again ended a session](bugs/bug-1152-bfd-enabled-again-ends-a-session.md) | mended |
@@ -783,6 +784,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1181 | [a hand-over strands a default route](bugs/bug-1181-hand-over-strands-a-default-route.md) | mended |
 | 1182 | [a default route that is not sent is listed as sent](bugs/bug-1182-unsent-default-is-listed.md) | mended |
 | 1183 | [`memberships_at_random.py` can fail by itself](bugs/bug-1183-memberships-case-fails-by-itself.md) | mended |
+| 1184 | [returned labelled routes are withdrawn from a slow client](bugs/bug-1184-returned-labelled-routes.md) | mended |
 | 1190 | [an UPDATE that was treated as a withdrawal removed nothing if its label was new](bugs/bug-1190-malformed-update-leaves-the-old-label.md) | mended |
 | 1191 | [a PE whose first new connection broke was sent End-of-RIB for an empty VPN table](bugs/bug-1191-second-restart-gets-an-empty-table.md) | mended |
 | 1192 | [BIRD's stack of two labels became a prefix that nobody had announced](bugs/bug-1192-birds-stack-makes-a-phantom.md) | mended |
@@ -790,5 +792,16 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1194 | [GoBGP's flowspec rule with an offset was changed](bugs/bug-1194-rule-with-an-offset.md) | mended |
 | 1195 | [a hand-over from 0.2.0 withdrew a route that had spare bits set](bugs/bug-1195-upgrade-withdraws-a-respelt-route.md) | mended |
 | 1196 | [the withdrawal of a newer VPLS block takes the older away](bugs/bug-1196-newer-vpls-block.md) | **open** |
+| 1200 | [a restore took an outdated pin from the file](bugs/bug-1200-restore-takes-an-outdated-pin.md) | mended |
+| 1201 | [sessions moved to a cluster that had lost its RPKI cache](bugs/bug-1201-hand-over-revives-old-roas.md) | **open in part** |
+| 1202 | [a node's own `interface` barred the hand-over](bugs/bug-1202-own-interface-bars-the-hand-over.md) | mended |
+| 1203 | [a switch's "land" filter barred the hand-over](bugs/bug-1203-land-filter-bars-the-hand-over.md) | mended |
+| 1204 | [a rollback kept a mistyped address](bugs/bug-1204-rollback-keeps-a-mistyped-address.md) | mended |
+| 1205 | [a node that was off during a downgrade took the record for forged](bugs/bug-1205-downgrade-drops-the-secrets.md) | **open** |
+| 1206 | [a stray line under `[cluster]` keeps a cluster of one down](bugs/bug-1206-stray-line-under-cluster.md) | **open** |
+| 1207 | [the cases `rival_stops` could not set up their split brain](bugs/bug-1207-rival-stops-cannot-run.md) | mended |
+| 1210 | [inherited BFD closed a returning peer](bugs/bug-1210-inherited-bfd-closes-a-returning-peer.md) | mended |
+| 1211 | [a reset still hides a Cease from the operator](bugs/bug-1211-reset-still-hides-a-notification.md) | **open** |
+| 1212 | [two closes passed for an outage](bugs/bug-1212-two-closes-pass-for-an-outage.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.
