@@ -565,9 +565,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 912 | [a label without its bottom-of-stack bit made a default route](bugs/bug-912-label-without-bottom-bit.md) | **open** |
 | 913 | [moved route is withdrawn first](../testing/cases/moved_route_is_withdrawn_first.py) | **open** |
 | 914 | [a first table holds up the changes of other families](bugs/bug-914-first-table-holds-up-other-families.md) | mended |
-| 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | mended |
+| 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | **open in part** |
 | 916 | [the withdrawal of an old VPLS block took the new one away](bugs/bug-916-old-vpls-block.md) | mended |
-| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | **open in part** |
+| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | **open** |
 | 918 | [the originated default route lacks ONLY_TO_CUSTOMER](bugs/bug-918-originated-default-lacks-otc.md) | mended |
 | 919 | [a router is sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | **open** |
 | 920 | [rejected membership brings another vpn](../testing/cases/rejected_membership_brings_another_vpn.py) | **open** |
@@ -578,7 +578,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 925 | [a reset right behind the KEEPALIVE dropped stale routes](bugs/bug-925-quick-second-reset-drops-stale-routes.md) | mended |
 | 926 | [a quick restart of the cluster failed a live peer's BFD](bugs/bug-926-quick-cluster-restart-fails-bfd.md) | mended |
 | 927 | [a growing table counted as complete](bugs/bug-927-growing-table-counts-as-complete.md) | mended |
-| 928 | [an outage beyond the gateway ended kept routes](bugs/bug-928-outage-beyond-the-gateway-ends-kept-routes.md) | mended |
+| 928 | [an outage beyond the gateway ended kept routes](bugs/bug-928-outage-beyond-the-gateway-ends-kept-routes.md) | **open in part** |
 | 929 | [a short outage of the links deferred nothing](bugs/bug-929-short-link-outage-defers-nothing.md) | mended |
 | 930 | [End-of-RIB came before the ROAs](bugs/bug-930-end-of-rib-comes-before-the-roas.md) | mended |
 | 931 | [End-of-RIB came before the costs had all producers' tables](bugs/bug-931-end-of-rib-before-the-igp-is-whole.md) | mended |
@@ -780,6 +780,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1172 | [`import` dropped a client's flowspec validation without a line](bugs/bug-1172-imported-client-loses-its-flowspec-validation.md) | mended |
 | 1173 | [an imported `filter-list` rejected everything, and the file was not barred](bugs/bug-1173-imported-filter-list-rejects-everything.md) | mended |
 | 1174 | [`compare --mrt` succeeded if the old reflector rejected a whole family](bugs/bug-1174-compare-agrees-with-an-empty-table.md) | mended |
+| 1175 | [the preview ranked memberships unlike export](bugs/bug-1175-hidden-membership-passes-the-loss-guard.md) | mended |
 | 1180 | [a burst of changes waits for a slow client's whole first table](bugs/bug-1180-burst-waits-for-a-slow-table.md) | mended |
 | 1181 | [a hand-over strands a default route](bugs/bug-1181-hand-over-strands-a-default-route.md) | mended |
 | 1182 | [a default route that is not sent is listed as sent](bugs/bug-1182-unsent-default-is-listed.md) | mended |
@@ -793,7 +794,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1195 | [a hand-over from 0.2.0 withdrew a route that had spare bits set](bugs/bug-1195-upgrade-withdraws-a-respelt-route.md) | mended |
 | 1196 | [the withdrawal of a newer VPLS block takes the older away](bugs/bug-1196-newer-vpls-block.md) | **open** |
 | 1200 | [a restore took an outdated pin from the file](bugs/bug-1200-restore-takes-an-outdated-pin.md) | mended |
-| 1201 | [sessions moved to a cluster that had lost its RPKI cache](bugs/bug-1201-hand-over-revives-old-roas.md) | **open in part** |
+| 1201 | [sessions moved to a cluster that had lost its RPKI cache](bugs/bug-1201-hand-over-revives-old-roas.md) | mended |
 | 1202 | [a node's own `interface` barred the hand-over](bugs/bug-1202-own-interface-bars-the-hand-over.md) | mended |
 | 1203 | [a switch's "land" filter barred the hand-over](bugs/bug-1203-land-filter-bars-the-hand-over.md) | mended |
 | 1204 | [a rollback kept a mistyped address](bugs/bug-1204-rollback-keeps-a-mistyped-address.md) | mended |
@@ -803,5 +804,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1210 | [inherited BFD closed a returning peer](bugs/bug-1210-inherited-bfd-closes-a-returning-peer.md) | mended |
 | 1211 | [a reset still hides a Cease from the operator](bugs/bug-1211-reset-still-hides-a-notification.md) | **open** |
 | 1212 | [two closes passed for an outage](bugs/bug-1212-two-closes-pass-for-an-outage.md) | mended |
+| 1220 | [churn keeps a burst behind a slow table](../testing/cases/churn_keeps_a_burst_behind_a_slow_table.py) | **open** |
+| 1221 | [cache behind a dead one passes the loss guard](../testing/cases/cache_behind_a_dead_one_passes_the_loss_guard.py) | **open** |
+| 1222 | [burst waits for a slow refresh](../testing/cases/burst_waits_for_a_slow_refresh.py) | **open** |
+| 1223 | [going back misses a memberships next hop](../testing/cases/going_back_misses_a_memberships_next_hop.py) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

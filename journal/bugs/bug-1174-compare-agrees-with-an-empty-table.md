@@ -10,4 +10,4 @@
 
 **The tests.** `what_a_dump_says_nothing_of_is_named_and_not_compared` fails without the fix. The case is `compare_agrees_with_an_empty_table.py`.
 
-**The cost.** None.
+**The cost.** A BIRD's tables must be dumped into one file.

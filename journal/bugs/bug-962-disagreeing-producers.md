@@ -9,3 +9,5 @@
 **Test.** `disagreeing_producers_flap_for_ever.py`.
 
 **Cost.** Clients may be sent another producer's BGP-LS paths than before.
+
+With two producers, a hand-over from or to 0.2.0 can need `--allow-differences`, which ends at 50,000 routes.
