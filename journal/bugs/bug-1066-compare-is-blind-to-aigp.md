@@ -10,6 +10,6 @@
 
 **The tests.** `attributes_that_stratus_drops_and_the_cluster_list_are_compared` fails without the fix. The case is `compare_is_blind_to_aigp.py`.
 
-**The cost.** With another cluster id than the old reflector's, every reflected path differs.
+**The cost.** None. At first, another cluster id than the old reflector's made every path differ, and the tutorial's test failed. The two ids are now named once.
 
 **A wrong guess.** Reading `Attributes::dropped` was not enough, as `Update::announced` cuts that list off.

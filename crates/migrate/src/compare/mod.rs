@@ -140,6 +140,14 @@ impl Comparison {
             (ours.iter_mut().chain(&mut theirs))
                 .for_each(|it| it.keep_what_dumps_have(has_extended));
         }
+        let own_id = |paths: &[Route]| paths.iter().find_map(Route::last_cluster);
+        if let Some((here, there)) = own_id(&ours).zip(own_id(&theirs))
+            && here != there
+        {
+            let what = format!("the cluster id in CLUSTER_LIST, which is {here} here and {there} there");
+            self.found.not_compared.insert(what);
+            theirs.iter_mut().for_each(|it| it.set_last_cluster(here));
+        }
         // Equal paths are paired first, so that one peer's several paths find their own.
         theirs.retain(|path| {
             let is_equal =

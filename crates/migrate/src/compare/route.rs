@@ -94,8 +94,22 @@ impl Route {
     /// Whether both have reached their reflectors from one originator, through the same other reflectors.
     pub(super) fn came_like(&self, other: &Route) -> bool {
         self.originator_id == other.originator_id
-            && (self.cluster_list.iter().skip(1)).eq(other.cluster_list.iter().skip(1))
+            && self.earlier_clusters() == other.earlier_clusters()
             && self.kinship(other).is_some()
+    }
+
+    /// The id of the reflector that passed it on last.
+    pub(super) fn last_cluster(&self) -> Option<Ipv4Addr> {
+        self.cluster_list.first().copied()
+    }
+
+    fn earlier_clusters(&self) -> &[Ipv4Addr] {
+        self.cluster_list.get(1..).unwrap_or_default()
+    }
+
+    /// Makes it a path that the cluster with this id passed on last, if any did.
+    pub(super) fn set_last_cluster(&mut self, id: Ipv4Addr) {
+        (self.cluster_list.iter_mut().take(1)).for_each(|it| *it = id);
     }
 
     pub(super) fn has_extended_communities(&self) -> bool {

@@ -102,8 +102,17 @@ fn anothers_path_is_not_taken_for_the_clients() {
 fn attributes_that_stratus_drops_and_the_cluster_list_are_compared() {
     let aigp = [0x80, 26, 11, 1, 0, 11, 0, 0, 0, 0, 0, 0, 0, 7];
     assert!(!agree(path(&[], &aigp), path(&[], &[])));
-    let [one, other] = [1, 2].map(|id| path(&[], &[0x80, 10, 4, 1, 1, 1, id]));
-    assert!(!agree(one, other));
+    let [one, other] = [1, 2].map(|id| path(&[], &[0x80, 10, 8, 7, 7, 7, 7, 1, 1, 1, id]));
+    assert!(!agree(one.clone(), other) && !agree(one, path(&[], &[])));
+}
+
+#[test]
+fn another_cluster_id_is_named_once_and_is_no_difference_of_each_prefix() {
+    let [ours, theirs] = [1, 2].map(|id| path(&[], &[0x80, 10, 4, 1, 1, 1, id]));
+    let found = compared(table(&[theirs]), [route(PREFIX, &ours)]);
+    assert_eq!((found.prefixes, found.differences.len()), (1, 0));
+    let named = Vec::from_iter(found.not_compared).join("; ");
+    assert!(named.contains("1.1.1.1 here and 1.1.1.2 there"), "{named}");
 }
 
 #[test]
