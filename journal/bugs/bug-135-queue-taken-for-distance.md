@@ -123,3 +123,19 @@ The test stays as it was.
 | **70 ms, rising evenly to 200 in 2 s** | 3 | 10 | pass |
 
 The last row was chosen by the test's own runs, and the others show no gain. So its passing is at least partly luck.
+
+## A young detour earns no doubling
+
+After the fixes of bugs 900 to 1212 the restart took a node out in 15 of the 96 runs, and the test failed. We suspected the faster rejoin of bug 1081 and its large pieces, but no trace showed one. The test stays as it was.
+
+Two of three traces had one pattern. A link believed a detour of about 95 ms, which was the other node's queue. So it saw no queue, and doubled its credit to 390 KB. It then sent that at once, and its heartbeats waited for 200 ms.
+
+| while a link believes a detour, its credit grows | the test's 96 runs | 96 from seed 1000 | 96 from seed 2000 | the tests of a link that has grown longer |
+| --- | --- | --- | --- | --- |
+| as at any other time | 15 | 7 | 16 | pass |
+| to 1.66 times what was in flight | 8 | 15 | 15 | pass |
+| to what it delivers | 5 | 4 | | two fail |
+| the same, if the round trip is unsteady | | | | one fails |
+| **the same, until the detour has lasted for 1 s** | 10 | 10 | 9 | pass |
+
+29 of 288 against 38 is within chance, so the test still passes partly by luck. `a_young_detour_earns_little_more_credit_than_was_in_flight` fails without the change. The third row is the best lead.

@@ -132,6 +132,9 @@ impl Credit {
         let earned = match (round_trip + queue_time).saturating_sub(span) {
             queued if queued > queue_time => delivered.min(self.bytes + bytes),
             _ if !is_needed => self.bytes,
+            _ if self.may_take_a_queue_for_distance() => {
+                delivered.clamp(self.bytes, self.bytes + bytes)
+            }
             // A link that shows next to no queue has room for much more.
             queued if queued < LEAST_QUEUE / 4 => self.bytes + bytes,
             _ => delivered.clamp(self.bytes + bytes / 8, self.bytes + bytes),
@@ -178,6 +181,12 @@ impl Credit {
     /// The shortest round trip ever, once one has been measured.
     pub fn shortest_round_trip(&self) -> Option<Duration> {
         self.round_trips.map(|_| self.shortest)
+    }
+
+    /// A young detour may be a queue, so it shows no room for more than the link delivers.
+    fn may_take_a_queue_for_distance(&self) -> bool {
+        self.round_trip() > Some(self.shortest + self.queue_time())
+            && self.beyond.is_none_or(|(_, lasted)| lasted < RECENT / 2)
     }
 
     fn queue_time(&self) -> Duration {
@@ -270,6 +279,20 @@ mod tests {
             let (rate, _) = saturate_with(credit, 30, || round_trip_ms, 1);
             assert!(rate >= 25, "{rate} Mbit/s at {round_trip_ms} ms");
         }
+    }
+
+    /// Bug 135: the acknowledgements wait behind the other end's data.
+    #[test]
+    fn a_young_detour_earns_little_more_credit_than_was_in_flight() {
+        let (mut credit, at) = (Credit::default(), Instant::now());
+        let sent = |flight_bytes| Sent { at, flight_bytes };
+        let back = at + Duration::from_millis(60);
+        credit.handle_ack(FRAME, sent(FRAME), at);
+        credit.round_trips = Some(([back - at; 2], back + PERIOD));
+        for _ in 0..32 {
+            credit.handle_ack(FRAME, sent(USUAL_BYTES), back);
+        }
+        assert!(credit.bytes() < 2 * USUAL_BYTES, "{}", credit.bytes());
     }
 
     /// Jitter does not prove that a detour is a queue.

@@ -144,7 +144,8 @@ impl Comparison {
         if let Some((here, there)) = own_id(&ours).zip(own_id(&theirs))
             && here != there
         {
-            let what = format!("the cluster id in CLUSTER_LIST, which is {here} here and {there} there");
+            let what =
+                format!("the cluster id in CLUSTER_LIST, which is {here} here and {there} there");
             self.found.not_compared.insert(what);
             theirs.iter_mut().for_each(|it| it.set_last_cluster(here));
         }
