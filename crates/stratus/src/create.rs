@@ -239,12 +239,12 @@ fn require_stopped(known: &[NodeAddresses], staying: &[NodeAddresses]) -> anyhow
         let both = [node.address].into_iter().chain(node.second_address);
         both.map(move |address| (&node.name, address))
     });
-    for (name, address) in BTreeSet::from_iter(left_out) {
-        ensure!(
-            TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).is_err(),
-            "{name} is running at {address}, and is not in the new cluster; stop it first"
-        );
-    }
+    let running = (BTreeSet::from_iter(left_out).into_iter())
+        .filter(|(_, address)| TcpStream::connect_timeout(address, CONNECT_TIMEOUT).is_ok());
+    let refusals = Vec::from_iter(running.map(|(name, address)| {
+        format!("{name} is running at {address}, and is not in the new cluster; stop it first")
+    }));
+    ensure!(refusals.is_empty(), "{}", refusals.join(". "));
     Ok(())
 }
 
