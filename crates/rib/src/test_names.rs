@@ -55,12 +55,13 @@ pub(crate) fn read_all(routes: WireRoutes<'_>) -> Vec<(Nlri, Option<u32>)> {
     with_format!(routes.family(), F => routes.read::<F>().map(|(_, wire)| read(wire)).collect())
 }
 
-/// A list of one route. A unicast one ignores the label.
+/// A list of one route. A unicast one ignores the label, and 0 stands for none.
 pub(crate) fn list(nlri: Nlri, label: u32) -> RouteBuffer {
     let Some(key) = vpn_key(nlri.prefix) else {
         return RouteBuffer::from(&[nlri][..]);
     };
-    let (payload, path_id) = (OpaquePayload::of_labels(&[label]), nlri.path_id);
+    let label = Some(label).filter(|&it| it != 0);
+    let (payload, path_id) = (OpaquePayload::of_labels(label.as_slice()), nlri.path_id);
     RouteBuffer::of(&[Route::<Opaque> {
         key,
         payload,

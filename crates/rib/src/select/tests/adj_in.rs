@@ -53,10 +53,11 @@ proptest! {
         send(&mut copy, Some(b"left over"), (prefix("20.0.7.0/24").into(), None));
         for (asn, routes) in steps {
             let attrs = asn.map(|asn| through(&[asn]).to_bytes());
-            for (nlri, label) in routes {
+            for (at, (nlri, label)) in routes.into_iter().enumerate() {
+                let label = label.filter(|_| attrs.is_some() || at % 2 == 1);
                 let new = attrs.clone().map(|attrs| (attrs, label));
                 // A withdrawal that has a label is only of the route with that label.
-                let new = new.or(map.get(&nlri).cloned().filter(|(_, held)| *held != label));
+                let new = new.or(map.get(&nlri).cloned().filter(|(_, held)| label.is_some() && *held != label));
                 let differs = map.remove(&nlri) != new;
                 map.extend(new.map(|new| (nlri, new)));
                 let changed = send(&mut adj_in, attrs.as_deref(), (nlri, label));
