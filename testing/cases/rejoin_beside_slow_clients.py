@@ -6,7 +6,6 @@ change, the others go, and a node restarts. The cluster must settle within 30 s.
 read on, some of them from the restarted node, and must end with the table of a client that always read.
 
 CONTROL=1: the clients stop reading all at once.
-FORM=one_origin: all routes have one origin AS.
 """
 
 import os
@@ -18,7 +17,6 @@ from speakers import both_versions, run_lab, say, settle
 
 ROUTES, CLIENTS, CHECKED = 200_000, 600, 20
 CONTROL = os.environ.get("CONTROL") == "1"
-ONE_ORIGIN = os.environ.get("FORM") == "one_origin"
 
 
 def field(first, count):
@@ -29,7 +27,7 @@ def table(feed, first, count, together=5, length=0):
     """Each UPDATE has an origin AS of its own."""
     messages = []
     for at in range(first, first + count, together):
-        attributes = feed.attributes(path=[feed.asn] * (1 + length) + [100_000 + (0 if ONE_ORIGIN else at)])
+        attributes = feed.attributes(path=[feed.asn] * (1 + length) + [100_000 + at])
         messages.append(update(attributes, field(at, together)))
     return b"".join(messages)
 
