@@ -240,7 +240,7 @@ a_refused_path_is_explained() {
     stratus events --follow >followed &
     local follower=$!
     sed 's/local_pref = 200, action = "accept"/action = "reject"/' stratus.toml >strict.toml
-    stratus config apply strict.toml --force
+    stratus config apply strict.toml --force --allow-loss
     await 'refused on import.* 198.19.0.2' stratus explain 203.0.113.0/24
     stratus config rollback
     await "version $(version) is in force" cat followed
