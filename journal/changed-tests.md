@@ -330,8 +330,8 @@ A tester of the shards found the cause and proposed this change, and somebody el
 | `a_lone_node_starts_only_with_its_line_…` | Nodes that are no voters must not be ready (bug 975). | A second reader found it slightly weaker, so it settles again once they are voters. |
 | `disks_that_fill_up_after_a_removal_hold_nothing_up` | A node that never saved must join without serving (bug 976). | The same reader asked for no change. |
 | `a_caller_that_may_not_join_is_told_why` | The refusal must not have the id (bug 985). | It now matches the whole phrase, as that reader asked. |
-| the lab's and the audit's wait for a settled cluster | The new state `unsaved` counts as serving, as such a node did before (bug 974). | Not read yet. |
-| `wrong_disks.py rival_stops` | It takes the peer interface down for its mistaken recovery (bug 1207). | Not read yet. |
+| the lab's and the audit's wait for a settled cluster | The new state `unsaved` counts as serving, as such a node did before (bug 974). | As strict, by a second reader. It would not notice a node that stays `unsaved` on a healthy disk. |
+| `wrong_disks.py rival_stops` | It takes the peer interface down for its mistaken recovery (bug 1207). | Slightly stricter, by the same reader, as it also demands the refusal. |
 
 ## Markers at a PE that has hung up
 
@@ -340,3 +340,15 @@ For [bug 1183](bugs/bug-1183-memberships-case-fails-by-itself.md), `memberships_
 **The old test was wrong, and the new one is as strict.** `judge` already dropped the routes of an ended PE, so such a marker was held against a table that lacked what came before it.
 Only the rest of one last read is let off. A marker ahead of a NOTIFICATION or a close by Stratus is still judged, as messages are taken in order, and `compare` still fails on every session that the test did not end itself.
 The PE's next session must still get its VPN End-of-RIB and the exact table. Seed, load and limits are unchanged.
+
+## Five that followed changes of labels, flowspec and BFD
+
+Second readers read these, and did not run them.
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `codec/vpn.rs` | An ambiguous withdrawal has two keys (bug 911). | Yes. The old one pinned the bug. Neither checks which keys. |
+| `select/tests/adj_in.rs` | A withdrawal's label is a condition. | It had lost the withdrawal without a label, which it now generates too. |
+| `memberships_at_random.py` | It lists `add_path.families` (bug 1071). | Yes: it negotiates what it did before. |
+| the Rust test of bug 1119 | It went with that fix. | No. Only the open case is left. |
+| the control of bug 1157 | It is an FRR that has run for 130 s. | Valid, but not the same. The old one, `PRESERVE=1`, is an open case. |

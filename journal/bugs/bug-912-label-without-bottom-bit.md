@@ -17,3 +17,5 @@ A hand-over now reads its routes with the capability, as it already wrote them.
 **What is left.** 10.0.1.1/32 with label 100 has the very bytes of 1.0.0.0/8 with the labels 100 and 40960, and neither sender's OPEN says which it means. No rule serves both.
 
 **The wrong guess** was to follow RFC 8277 unless one label left a martian prefix ([the patch](../../experiments/one-label-first.patch)). The case passed, but real routers' stacks were misread ([bug 1192](bug-1192-birds-stack-makes-a-phantom.md)). No real router is known to omit the bit.
+
+A second reader agreed that no rule can tell the two readings apart. A setting for a group that follows RFC 8277 strictly could, so the bug stays open.
