@@ -1,6 +1,7 @@
 //! One node: its process through all its lives, its disk, its log and its two cables.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -127,8 +128,8 @@ impl Node {
             return;
         };
         if self.state == State::Running || (self.state == State::Leaving && !status.success()) {
-            let tail = self.log_tail(20);
-            self.unexpected_exits.push(format!("{status}\n{tail}"));
+            let (panics, tail) = (self.panics(), self.log_tail(20));
+            (self.unexpected_exits).push(format!("{status}\n{panics}{tail}"));
         }
         self.earlier_lives = usage;
         self.process = None;
@@ -145,6 +146,12 @@ impl Node {
         self.earlier_lives.then(now.unwrap_or_default())
     }
 
+    fn panics(&self) -> String {
+        panics_in(&String::from_utf8_lossy(
+            &fs::read(&self.log).unwrap_or_default(),
+        ))
+    }
+
     pub(crate) fn log_tail(&self, lines: usize) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
@@ -156,7 +163,28 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.reap();
+        // The log is about to be removed, and a run that has failed otherwise asks for no exits.
+        for line in self.panics().lines() {
+            _ = writeln!(std::io::stderr(), "{}: {line}", self.log.display());
+        }
     }
+}
+
+/// The place and message of each panic that ended a process. A backtrace pushes those out of the log's tail.
+fn panics_in(log: &str) -> String {
+    const MOST_LINES: usize = 8;
+    let mut left = 0usize;
+    let is_wanted = |line: &&str| {
+        if line.starts_with("thread '") && line.contains(" panicked at ") {
+            left = MOST_LINES;
+        } else if line.starts_with("stack backtrace:") || line.starts_with("note: ") {
+            left = 0;
+        } else {
+            left = left.saturating_sub(1);
+        }
+        left > 0
+    };
+    log.split_inclusive('\n').filter(is_wanted).collect()
 }
 
 /// A node's data folder, and an old copy of it.
@@ -230,4 +258,13 @@ fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
         }
     }
     Ok(files)
+}
+
+#[test]
+fn every_panics_message_is_found_however_much_follows_it() {
+    let panic =
+        "thread 'routes' (7) panicked at a.rs:1:2:\nassertion failed\n  left: 1\n right: 2\n";
+    let frames = "   0: a frame\n".repeat(50);
+    let life = format!("INFO started\n\n{panic}stack backtrace:\n{frames}");
+    assert_eq!(panics_in(&life.repeat(2)), panic.repeat(2));
 }
