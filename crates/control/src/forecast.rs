@@ -19,6 +19,7 @@ pub fn may_outgrow(new: &Config, received: Received, nodes: &[Stats]) -> bool {
         routes,
         bytes,
         unshared_bytes,
+        ..
     } = received;
     let policies = || new.peers().map(|(_, peer)| &peer.group.import);
     let added_bytes = policies().map(|it| it.most_added_bytes()).max();
@@ -89,6 +90,7 @@ mod tests {
             routes: sum(|it| it.received_routes) / 3,
             bytes: sum(|it| it.memory.adj_ribs_in_bytes) / 3,
             unshared_bytes: sum(|it| it.unshared_route_bytes) / 3,
+            ..Received::default()
         };
         super::may_outgrow(new, received, nodes)
     }

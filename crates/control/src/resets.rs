@@ -24,14 +24,31 @@ pub fn at_risk_without(
         peers: peer.into(),
         reason: String::new(),
     });
-    if let Some(risk) = why_short(config, &diff, false, holdings) {
-        diff.add_risk(config, risk);
-    }
+    add_risks(&mut diff, [config; 2], false, holdings);
     diff.at_risk
 }
 
+/// Lists the peers that a change may have closed for what their routes cost.
+pub fn add_risks(
+    diff: &mut Diff,
+    [old, new]: [&Config; 2],
+    imports_anew: bool,
+    holdings: Option<Vec<Holdings>>,
+) {
+    let of_nodes = holdings.iter().flatten().filter(|_| imports_anew);
+    let mut sources = Vec::from_iter(of_nodes.flat_map(|it| &it.1).copied());
+    if let Some(risk) = why_short(new, diff, imports_anew, holdings) {
+        diff.add_risk(old, risk);
+    }
+    sources.sort_by_key(|it| it.0);
+    for (peer, reason) in node::at_risk_of_shared_limits(&sources) {
+        let peers = peer.into();
+        diff.at_risk.push(Reset { peers, reason });
+    }
+}
+
 /// Why a change may have peers closed for memory. Other paths win if import changes, or a source's session ends.
-pub fn why_short(
+fn why_short(
     new: &Config,
     diff: &Diff,
     imports_anew: bool,
@@ -117,6 +134,7 @@ mod tests {
             routes: 1,
             bytes: 100,
             unshared_bytes: 100,
+            ..Received::default()
         };
         for (ended, is_risky) in [(source, true), (client, false)] {
             let mut diff = Diff::default();
@@ -130,6 +148,35 @@ mod tests {
                 is_risky
             );
         }
+    }
+
+    /// Bug 1021.
+    #[test]
+    fn a_change_of_import_names_the_peers_that_a_shared_limit_may_close() {
+        let config = Config::parse(&crate::file(1)).unwrap();
+        let named = |imports_anew, each: &[(usize, u64, u64)]| {
+            let received = each
+                .iter()
+                .flat_map(|&(peers, most_paths, most_in_a_shard)| {
+                    let one = Received {
+                        most_paths,
+                        most_in_a_shard,
+                        ..Received::default()
+                    };
+                    std::iter::repeat_n(one, peers)
+                });
+            let peers = (1u32..).map(|it| IpAddr::from(it.to_be_bytes()));
+            let holdings = vec![(Stats::default(), peers.zip(received).collect())];
+            let mut diff = Diff::default();
+            add_risks(&mut diff, [&config; 2], imports_anew, Some(holdings));
+            diff.at_risk.retain(|it| it.reason.contains("may exceed"));
+            diff.at_risk.len()
+        };
+        assert_eq!(named(true, &[(80, 64, 64), (10, 8, 8)]), 80);
+        assert_eq!(named(false, &[(80, 64, 64)]), 0);
+        assert_eq!(named(true, &[(64, 64, 64)]), 0);
+        assert_eq!(named(true, &[(1200, 8, 8), (60, 1, 4500)]), 0);
+        assert_eq!(named(true, &[(3, 1, 400_000)]), 3);
     }
 
     #[test]

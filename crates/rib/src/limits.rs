@@ -92,7 +92,9 @@ pub(crate) const GATHERING_COOLS: u32 = sized(50, 2) as u32;
 /// It waits for its barrier for no more: 1 s. Only withdrawals need wait for one that stands still.
 pub(crate) const PROVING_COOLS: u32 = sized(10, 2) as u32;
 /// Beyond so many paths to one route, which take a few milliseconds to rank, peers are closed.
-pub(crate) const CROWDED_ROUTE: usize = 4096;
+pub const CROWDED_ROUTE: usize = 4096;
+/// A peer with no more paths to such a route than this is never at fault.
+pub const FEW_PATHS: usize = 8;
 /// Beyond so many paths that may be chosen, a location does not compare them all again for each that it takes.
 pub(crate) const MANY_CONTENDERS: usize = sized(128, 8);
 /// Searching so many paths for a change takes as long as importing one byte of attributes.

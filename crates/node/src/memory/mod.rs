@@ -10,6 +10,7 @@
 mod load;
 mod payers;
 mod ranges;
+mod shared_limits;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -32,15 +33,14 @@ use crate::observe::MemoryStats;
 use crate::view::{self, View};
 use payers::{Census, Charge, Entry, Payers};
 use ranges::{CappedRanges, ClosedRanges};
+pub use shared_limits::at_risk_of_shared_limits;
+pub(crate) use shared_limits::crowding;
 
 /// However short a node is, its shards may grow by this much between two reviews.
 const LEAST_STEP_BYTES: usize = 64 << 10;
 
 /// While half of the room is free, only one review in so many looks at each peer, to note its size.
 const REVIEWS_PER_NOTE: usize = 16;
-
-/// The prefixes that peers may have in one shard.
-const FULL_SHARD: usize = 2 * rib::CROWDED_SHARD;
 
 /// Standbys that memory had no room for are not read again sooner, or a peer could keep that going.
 const STANDBY_BACKOFF: Duration = Duration::from_secs(30);
@@ -311,16 +311,6 @@ impl Memory {
         }
         self.has_warned &= percent > 50;
     }
-}
-
-/// The peers to close because their prefixes crowd a shard of the Loc-RIB. Call it many times a second.
-pub(crate) fn crowding(table: &mut LocRib, config: &Config) -> Vec<IpAddr> {
-    let payers = |crowd: &[(usize, IpAddr)]| {
-        let entries: usize = crowd.iter().map(|&(entries, _)| entries).sum();
-        let excess = entries.saturating_sub(FULL_SHARD);
-        payers::largest(crowd.to_vec(), excess, |peer| Entry::of(peer, config))
-    };
-    table.crowds().flat_map(payers).collect()
 }
 
 /// The peers that have no route any more, and whose routes lagging peers still hold.

@@ -438,13 +438,17 @@ pub struct Received {
     pub bytes: u64,
     /// What that would be if none shared its attributes with another.
     pub unshared_bytes: u64,
+    /// No route has more paths from them.
+    pub most_paths: u64,
+    /// No shard has more of them in one family.
+    pub most_in_a_shard: u64,
 }
 
 impl std::iter::Sum for Received {
     fn sum<I: Iterator<Item = Received>>(parts: I) -> Received {
         let mut sum = Received::default();
         for part in parts {
-            add_up!(sum, part, Received { routes, bytes, unshared_bytes; });
+            add_up!(sum, part, Received { routes, bytes, unshared_bytes, most_paths, most_in_a_shard; });
         }
         sum
     }

@@ -49,6 +49,21 @@ impl AdjIn {
         })
     }
 
+    /// The most paths that it has ever had to one route.
+    pub fn peak_paths(&self) -> usize {
+        self.routes.as_ref().map_or(0, |it| it.totals.peak_paths)
+    }
+
+    /// The most routes that it has in one shard of one family.
+    pub fn most_in_a_shard(&self) -> usize {
+        let each = |it: &Routes| each_table!(&it.parts, parts => parts.most_in_a_shard());
+        self.routes
+            .iter()
+            .flat_map(|it| each(it))
+            .max()
+            .unwrap_or(0)
+    }
+
     /// The lowest `max_prefixes` under which it is past no limit.
     pub fn least_max_prefixes(&self) -> usize {
         let Some(routes) = &self.routes else {
@@ -159,6 +174,16 @@ mod tests {
                     && !routes.is_past_limits(10_000)
             );
         }
+    }
+
+    #[test]
+    fn it_knows_its_fullest_route_and_its_fullest_shard() {
+        let mut routes = AdjIn::default();
+        for (shard, number, paths) in [(0, 0, 3), (0, 1, 12), (1, 0, 9)] {
+            let prefix = route(shard, number).prefix;
+            (0..paths).for_each(|path_id| announce(&mut routes, &[0], Nlri { prefix, path_id }));
+        }
+        assert_eq!((routes.peak_paths(), routes.most_in_a_shard()), (12, 15));
     }
 
     #[test]

@@ -81,6 +81,12 @@ impl<F: TableFormat> Parts<F> {
         self.get(shard).into_iter().flat_map(Part::routes)
     }
 
+    /// The routes in its fullest shard.
+    pub(super) fn most_in_a_shard(&self) -> usize {
+        let each = self.0.iter().map(|it| it.plain.len() + it.numbered.len());
+        each.max().unwrap_or(0)
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.0.iter().map(Part::bytes).sum()
     }
@@ -133,11 +139,13 @@ impl<F: TableFormat> Part<F> {
         plain.into_iter().chain(numbered.map(|(&(_, id), _)| id))
     }
 
-    /// Whether a key has exactly one path more than is allowed.
+    /// How many paths a key has that has any, counted up to two more than are allowed.
     #[inline]
-    pub(super) fn has_one_too_many(&self, key: &F::Key) -> bool {
-        self.numbered.len() >= MOST_PATH_IDS
-            && self.path_ids(key).skip(MOST_PATH_IDS).take(2).count() == 1
+    pub(super) fn count_paths(&self, key: &F::Key) -> usize {
+        match self.numbered.is_empty() {
+            true => 1,
+            false => self.path_ids(key).take(MOST_PATH_IDS + 2).count(),
+        }
     }
 
     fn routes(&self) -> impl Iterator<Item = (PoolId, Route<F>)> {

@@ -5,7 +5,10 @@ use std::hash::BuildHasher;
 use bgp::{ByFamily, Family, Payload, Route};
 use ids::{SHARDS, ShardId};
 
-use super::{census::Census, part::Parts};
+use super::{
+    census::Census,
+    part::{MOST_PATH_IDS, Parts},
+};
 use crate::RefreshEpoch;
 use crate::{
     family::TableFormat,
@@ -29,6 +32,8 @@ pub(super) struct Totals {
     pub(super) peak_shard_bytes: usize,
     /// How many keys have too many path ids.
     pub(super) crowded_keys: usize,
+    /// The most that any key has ever had.
+    pub(super) peak_paths: usize,
 }
 
 /// The most that one route takes on its way to another node.
@@ -47,6 +52,7 @@ impl Totals {
             shard_bytes: [0; SHARDS],
             peak_shard_bytes: 0,
             crowded_keys: 0,
+            peak_paths: 0,
         }
     }
 
@@ -81,7 +87,9 @@ impl Totals {
             }
             None => {
                 (self.len, self.turnover) = (self.len + 1, self.turnover + 1);
-                self.crowded_keys += usize::from(part.has_one_too_many(&route.key));
+                let paths = part.count_paths(&route.key);
+                self.peak_paths = self.peak_paths.max(paths);
+                self.crowded_keys += usize::from(paths == MOST_PATH_IDS + 1);
             }
         }
         *shard_bytes += route_bytes::<F>(&route.key, self.sets.bytes(set));
@@ -105,7 +113,8 @@ impl Totals {
             let held = part.get(&route.key, route.path_id)?.payload;
             held.is_withdrawn_by(route.payload).then_some(())?;
         }
-        let was_crowded = self.crowded_keys > 0 && part.has_one_too_many(&route.key);
+        let was_crowded =
+            self.crowded_keys > 0 && part.count_paths(&route.key) == MOST_PATH_IDS + 1;
         let old = part.remove(&route.key, route.path_id)?;
         self.crowded_keys -= usize::from(was_crowded);
         self.shard_bytes[shard.index()] -= route_bytes::<F>(&route.key, self.sets.bytes(old.set));

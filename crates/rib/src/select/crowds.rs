@@ -9,10 +9,7 @@ use super::{
     Shards,
     store::{Candidate, Store},
 };
-use crate::limits::CROWDED_ROUTE;
-
-/// A peer with no more paths to a route than this is never at fault.
-const FEW_PATHS: usize = 8;
+use crate::limits::{CROWDED_ROUTE, FEW_PATHS};
 
 impl Store {
     /// Notes that a path has been added to `paths`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cluster::{NodeId, SLOTS};
 use config::{Config, Diff, Reset};
-use control::resets::{Holdings, Tally, at_risk_without, tightened, unfit, why_short};
+use control::resets::{Holdings, Tally, add_risks, at_risk_without, tightened, unfit};
 use node::observe::{PeerInfo, Stats};
 use tokio::time::Instant;
 
@@ -29,8 +29,7 @@ impl Api {
         }
         let imports_anew = old.import_fingerprint() != new.import_fingerprint();
         if imports_anew || !diff.resets.is_empty() {
-            let risk = why_short(new, &diff, imports_anew, self.holdings().await?);
-            risk.into_iter().for_each(|it| diff.add_risk(old, it));
+            add_risks(&mut diff, [old, new], imports_anew, self.holdings().await?);
         }
         Ok(diff)
     }
