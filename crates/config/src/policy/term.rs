@@ -58,6 +58,11 @@ impl Destination {
         self.prefix.filter(|it| it.family() == self.family)
     }
 
+    /// Its route distinguisher.
+    pub fn rd(self) -> Option<RouteDistinguisher> {
+        self.rd
+    }
+
     /// Its family.
     pub fn family(self) -> Family {
         self.family

@@ -303,6 +303,13 @@ impl Facts {
         self.roa_summary().map_or(RoaState::Awaited, |it| it.state)
     }
 
+    /// Whether they come from a cache that still works.
+    pub fn has_current_roas(&self) -> bool {
+        let mut caches = self.roa_summary().into_iter().flat_map(|it| &it.caches);
+        self.roa_state() == RoaState::Loaded
+            && caches.any(|it| matches!(it.1, CacheState::InUse(_)))
+    }
+
     /// Replaces the summary.
     pub fn set_roa_summary(&mut self, summary: RoaSummary) {
         self.pages_mut()[ROA_SUMMARY] = Some(Arc::new(Page::RoaSummary(summary)));

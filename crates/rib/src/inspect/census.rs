@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, net::IpAddr, task::Poll};
 
 use bgp::{Family, Key};
 use config::Chain;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Excerpt, Importer, Outbound, Row, by_targets::ByTargets, class_of, import_class, own_key,
@@ -135,6 +136,8 @@ impl ImportCensus {
 pub struct ExportCensus {
     /// The rules.
     pub rules: Outbound,
+    /// Those of other peers with the same policy. A path is a hit if any of them is offered it.
+    others: Vec<Outbound>,
     /// Each path counts once, however many peers have these rules. Empty unless they were asked for.
     pub hits: Hits,
     /// The paths of each family that are let out: all, and those of each source.
@@ -149,6 +152,7 @@ impl ExportCensus {
     pub fn of_routes(rules: Outbound) -> ExportCensus {
         ExportCensus {
             rules,
+            others: Vec::new(),
             hits: Hits::new(),
             sent: BTreeMap::new(),
             filters: BTreeMap::new(),
@@ -164,15 +168,40 @@ impl ExportCensus {
         }
     }
 
+    /// Also counts the hits of these rules, which have the same policy.
+    pub fn include(&mut self, rules: Outbound) {
+        let differs = |it: &Outbound| it.fingerprint() != rules.fingerprint();
+        if differs(&self.rules) && self.others.iter().all(differs) {
+            self.others.push(rules);
+        }
+    }
+
     /// Counts routes until it is time to pause. Returns whether it has come to the end of them.
     pub fn step(&mut self, likes: &mut Likes<'_>, is_time_to_pause: &dyn Fn() -> bool) -> bool {
         let (excerpt, rules) = (likes.excerpt, &self.rules);
         let judge = |row: &Row, count| {
             let (key, decided) = (&row.key, excerpt.decided(row));
+            if !self.hits.is_empty() {
+                // One peer can send equal paths, so they are told apart by how many came before.
+                let mut counted = HashSet::<_, SecretHash>::default();
+                for rules in [rules].into_iter().chain(&self.others) {
+                    let ranking = decided.ranking(rules.takes(key.family()));
+                    for (at, (path, _)) in ranking.iter().enumerate() {
+                        let name = (path.source, path.attrs);
+                        let equals = ranking[..at]
+                            .iter()
+                            .filter(|(it, _)| (it.source, it.attrs) == name)
+                            .count();
+                        let name = (path.source, xxh3_64(path.attrs), equals);
+                        rules.trace(key, path, |term| {
+                            self.hits[term] += count * u64::from(counted.insert((name, term)));
+                        });
+                    }
+                }
+                return Poll::Ready(());
+            }
             for (path, nlri) in decided.ranking(rules.takes(key.family())) {
-                if !self.hits.is_empty() {
-                    rules.trace(key, &path, |term| self.hits[term] += count);
-                } else if rules.sends(key, &nlri, &path) {
+                if rules.sends(key, &nlri, &path) {
                     let is_own = rules.is_own(path.source, key, &path)
                         && !hides(self.filters.get(&path.source), key.family(), path.attrs);
                     if key.family().is_constrained() && !self.filters.is_empty() {

@@ -470,3 +470,29 @@ fn bug_909_a_preview_offers_the_next_path_of_a_membership_whose_best_is_hidden()
     let counts = Vec::from_iter(findings.peers().map(|(_, it)| (it.before, it.changed)));
     assert_eq!(counts, [(1, 1)]);
 }
+
+#[test]
+fn bug_1221_a_further_cache_can_be_previewed_only_behind_one_that_works() {
+    use crate::facts::{CacheState, RoaState, RoaSummary};
+    let configs = ["", ", 'b:323'"].map(|more| {
+        Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            rpki.caches = ['a:323'{more}]
+            policy.in = {{ default = 'accept', term = [{{ match.rpki = ['invalid'], then.action = 'reject' }}] }}
+            group.g = {{ role = 'client', import = 'in' }}
+            peer = [{{ address = '10.0.0.1', group = 'g' }}]"
+        ))
+        .unwrap()
+    });
+    let lacks_input = |cache| {
+        let mut facts = crate::Facts::default();
+        facts.set_roa_summary(RoaSummary {
+            state: RoaState::Loaded,
+            caches: vec![("a:323".to_owned(), cache)],
+            ..RoaSummary::default()
+        });
+        Preview::missing_input(configs.each_ref(), &facts).is_some()
+    };
+    assert!(!lacks_input(CacheState::InUse(1)));
+    assert!(lacks_input(CacheState::Failed(String::new())));
+}

@@ -357,8 +357,17 @@ pub(super) async fn list(
             "no other node has told this one its events; ask another, and check this one's links",
         ));
     }
-    let (mut recent, cut, position) = lock(&api.events).log.recent(query.peer, RECENT);
-    recent.extend(cut.iter().map(|peer| {
+    let (mut recent, omitted, position) = lock(&api.events).log.recent(query.peer, RECENT);
+    recent.extend((omitted.older > 0).then(|| {
+        let advice = query
+            .peer
+            .map_or("; see `stratus events --peer ADDRESS`", |_| "");
+        api.remark(format!(
+            "older session events are not listed ({} kept){advice}",
+            omitted.older
+        ))
+    }));
+    recent.extend(omitted.peers.iter().map(|peer| {
         api.remark(format!(
             "only the latest events of {peer} are listed; see `stratus events --peer {peer}`"
         ))

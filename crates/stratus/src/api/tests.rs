@@ -5,6 +5,7 @@ mod answers;
 mod current;
 mod disks;
 mod identity;
+mod listings;
 mod loss_guard;
 mod room;
 mod showing;

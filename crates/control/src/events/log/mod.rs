@@ -7,6 +7,7 @@
 //! Events are ordered by a clock of their own, which each node puts forward to any other's that it
 //! hears of. Unlike an age, its reading is not spoiled by a message that has waited in a socket.
 
+mod flaps;
 mod kept;
 mod recent;
 
@@ -21,6 +22,7 @@ use node::observe::{Effect, SlotLife};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Facts};
+use flaps::{Counts, FLAP_RECORDS, Flaps};
 use kept::Kept;
 
 const CLUSTER_EVENTS: usize = 100;
@@ -29,7 +31,7 @@ const PEERS: usize = 8192;
 const MOMENT: Duration = Duration::from_nanos(1);
 const RECORDS_PER_REPORT: usize = 1024;
 /// Twice what a node keeps. A copy gets so long only if its sender's events come faster than it is made.
-const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 3 * PEERS);
+const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 2 * PEERS + FLAP_RECORDS);
 
 /// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
 pub type Versions = BTreeMap<u64, u64>;
@@ -49,8 +51,7 @@ pub struct EventLog {
     last_errors: Newest<IpAddr>,
     /// Whether each peer has a session, in each life of its slot.
     last_states: Newest<(IpAddr, SlotLife)>,
-    /// The last flap of each peer that each author has seen.
-    last_flaps: Newest<(IpAddr, u64)>,
+    last_flaps: Flaps,
     facts: Option<Arc<Record>>,
     kept: Kept,
     versions: OnceCell<Versions>,
@@ -68,8 +69,8 @@ pub struct Stamp {
 struct Record {
     stamp: Stamp,
     body: Body,
-    /// If it is a flap: how many of that peer its author has seen, with this one.
-    flaps: u64,
+    /// Empty unless it is a flap.
+    flaps: Counts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,27 +127,21 @@ impl<K: Ord + Copy> Newest<K> {
 
     fn offer(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
         if self.0.get(&key).is_none_or(|it| it.stamp < record.stamp) {
-            self.replace(key, record, kept);
+            self.remove(key, kept);
+            self.0.insert(key, kept.hold(record));
+            self.1.insert(record.stamp, key);
         }
     }
 
-    /// An author's threads hand their events over in any order, so its last need not have the latest stamp.
-    fn offer_by_number(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
-        if (self.0.get(&key)).is_none_or(|it| it.stamp.number < record.stamp.number) {
-            self.replace(key, record, kept);
-        }
-    }
-
-    fn replace(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
-        if let Some(old) = self.0.insert(key, kept.hold(record)) {
+    fn remove(&mut self, key: K, kept: &mut Kept) {
+        if let Some(old) = self.0.remove(&key) {
             self.1.remove(&old.stamp);
             kept.release(&old);
         }
-        self.1.insert(record.stamp, key);
     }
 
-    fn trim(&mut self, kept: &mut Kept) {
-        while self.0.len() > PEERS
+    fn trim(&mut self, limit: usize, kept: &mut Kept) {
+        while self.0.len() > limit
             && let Some(old) = self.1.pop_first().and_then(|(_, key)| self.0.remove(&key))
         {
             kept.release(&old);
@@ -185,7 +180,7 @@ impl EventLog {
             arrivals: 0,
             last_errors: Newest::new(),
             last_states: Newest::new(),
-            last_flaps: Newest::new(),
+            last_flaps: Flaps(Newest::new()),
             facts: None,
             kept: Kept::default(),
             versions: OnceCell::new(),
@@ -224,10 +219,8 @@ impl EventLog {
                     peer: Some(peer), ..
                 },
                 effect,
-            ) if effect.is_flap() => {
-                1 + (self.last_flaps.0.get(&(*peer, author))).map_or(0, |it| it.flaps)
-            }
-            _ => 0,
+            ) if effect.is_flap() => self.last_flaps.with_one_more(*peer, author),
+            _ => Counts::new(),
         };
         self.add(Arc::new(Record { stamp, body, flaps }));
     }
@@ -275,13 +268,7 @@ impl EventLog {
                 self.last_states
                     .offer((peer, *life), &record, &mut self.kept);
             }
-            if record.flaps > 0 {
-                self.last_flaps.offer_by_number(
-                    (peer, record.stamp.author),
-                    &record,
-                    &mut self.kept,
-                );
-            }
+            self.last_flaps.offer(peer, &record, &mut self.kept);
         }
         let list = match event.peer {
             Some(_) => &mut self.sessions,
@@ -302,9 +289,9 @@ impl EventLog {
             let dropped = (limit..list.len()).filter_map(|_| list.pop_first());
             dropped.for_each(|(_, (_, it))| self.kept.release(&it));
         }
-        self.last_errors.trim(&mut self.kept);
-        self.last_states.trim(&mut self.kept);
-        self.last_flaps.trim(&mut self.kept);
+        self.last_errors.trim(PEERS, &mut self.kept);
+        self.last_states.trim(PEERS, &mut self.kept);
+        self.last_flaps.0.trim(FLAP_RECORDS, &mut self.kept);
     }
 
     /// Some of them more than once.
@@ -315,7 +302,7 @@ impl EventLog {
             .0
             .values()
             .chain(self.last_states.0.values())
-            .chain(self.last_flaps.0.values());
+            .chain(self.last_flaps.0.0.values());
         lists.map(|(_, it)| it).chain(last).chain(&self.facts)
     }
 
@@ -389,12 +376,6 @@ impl EventLog {
     /// When that was, in milliseconds since 1970.
     pub fn last_error_time_ms(&self, peer: IpAddr) -> Option<u64> {
         Some(self.last_errors.0.get(&peer)?.event()?.0.time_ms)
-    }
-
-    /// The sum of what each author has seen.
-    pub fn flaps(&self, peer: IpAddr) -> u64 {
-        let lasts = self.last_flaps.0.range((peer, 0)..=(peer, u64::MAX));
-        lasts.map(|(_, it)| it.flaps).sum()
     }
 
     /// The peers that have a last error.

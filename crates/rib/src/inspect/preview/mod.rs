@@ -141,7 +141,8 @@ impl Preview {
                 "a changed import policy matches on `rpki`, and the cluster has no ROAs; apply [rpki] \
                  first, and wait until `stratus show rpki` counts some",
             )
-        } else if has_other_caches(old, new) && !(has_roas && caches(new).starts_with(caches(old)))
+        } else if has_other_caches(old, new)
+            && !(facts.has_current_roas() && caches(new).starts_with(caches(old)))
         {
             Some(
                 "an import policy matches on `rpki`, and the ROAs of other `caches` are known only once those are in force",

@@ -220,12 +220,15 @@ pub(crate) async fn hits(
     // Peers that differ from their group in other things than policy are counted together.
     let importing = groups.iter().filter(|it| is_asked(&it.import));
     let importing = BTreeMap::from_iter(importing.map(|it| ((&it.name, it.import.chain()), it)));
-    let exporting = groups.iter().filter(|it| is_asked(&it.export));
-    let exporting =
-        exporting.map(|it| ((&it.name, it.export.chain(), it.export.fingerprint()), it));
-    let exports = BTreeMap::from_iter(exporting).into_values();
-    let exports =
-        Vec::from_iter(exports.map(|it| ExportCensus::of_hits(Outbound::usual(config, it))));
+    let mut exports = BTreeMap::new();
+    for it in groups.iter().filter(|it| is_asked(&it.export)) {
+        let rules = || Outbound::usual(config, it);
+        exports
+            .entry((&it.name, it.export.chain(), it.export.fingerprint()))
+            .and_modify(|census: &mut ExportCensus| census.include(rules()))
+            .or_insert_with(|| ExportCensus::of_hits(rules()));
+    }
+    let exports = Vec::from_iter(exports.into_values());
     if let Some(name) = query
         .policy
         .as_ref()

@@ -75,6 +75,9 @@ enum Rules {
 /// A route's attributes as they are listed, and the reason for its refusal.
 type Shown = (Vec<u8>, Option<String>);
 
+/// Routes, each with the reason for its refusal.
+type Listed = Vec<(RawRoute, Option<String>)>;
+
 /// One page in the making.
 struct Page<'a> {
     listing: &'a Listing,
@@ -92,7 +95,7 @@ struct Page<'a> {
     /// The same for decisions of which a peer is sent nothing that is wanted, by the shape of the NLRI too.
     barren: HashSet<(u32, Family, u64, u32), foldhash::fast::RandomState>,
     scratch: Attributes,
-    routes: Vec<(RawRoute, Option<String>)>,
+    routes: Listed,
     bytes: usize,
     /// The key that was looked at last, and `bytes` before it.
     key: Option<(&'a Key, usize)>,
@@ -120,7 +123,7 @@ impl<'a> Page<'a> {
     }
 
     /// Begins anew, with the rows that are left in order, and these routes before them.
-    fn sort(&mut self, first: Vec<(RawRoute, Option<String>)>) {
+    fn sort(&mut self, first: Listed) {
         self.rows.append(&mut self.kept);
         (self.rows)
             .sort_unstable_by(|(_, a), (_, b)| (&b.key, b.path_id).cmp(&(&a.key, a.path_id)));
@@ -201,9 +204,8 @@ impl<'a> Page<'a> {
     fn add(&mut self, number: usize, excerpt: &Excerpt, row: &Row) -> Result<Poll<()>, Failure> {
         let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
         let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
-        let ((facts, own_asn), validity) = (&self.facts, self.listing.validity);
         let mut list = |labels, from, (attrs, reason): &Shown| {
-            if validity.is_some() && facts.validity(destination(key), attrs, *own_asn) != validity {
+            if !self.listing.has_validity(key, attrs, &self.facts) {
                 return;
             }
             self.bytes += ROUTE_BYTES + attrs.len();
@@ -339,8 +341,18 @@ impl Listing {
             && self.search.matches_key(|| destination(key))
     }
 
+    fn has_validity(
+        &self,
+        key: &Key,
+        attrs: &[u8],
+        (facts, own_asn): &(Arc<rib::Facts>, u32),
+    ) -> bool {
+        self.validity.is_none()
+            || facts.validity(destination(key), attrs, *own_asn) == self.validity
+    }
+
     /// The default routes that we originate for the peer whose routes are listed, if `keys` begin with them.
-    fn own_defaults(&self, config: &Config, keys: &Keys) -> Vec<(RawRoute, Option<String>)> {
+    fn own_defaults(&self, config: &Config, keys: &Keys, facts: &(Arc<rib::Facts>, u32)) -> Listed {
         let Table::Sent(peer, dialect, _) = self.table else {
             return Vec::new();
         };
@@ -357,6 +369,7 @@ impl Listing {
             };
             let is_listed = is_due
                 && self.wants(&key)
+                && self.has_validity(&key, &attrs, facts)
                 && self
                     .search
                     .matches(from, &attrs, &mut Attributes::default());
@@ -482,8 +495,13 @@ impl Api {
         })
     }
 
-    /// The first page of `keys` as text, and the keys that follow.
-    async fn page(&self, listing: &Listing, keys: Keys) -> Result<(Bytes, Option<Keys>), Failure> {
+    /// What is made of the first page of `keys`, and the keys that follow.
+    async fn page<T>(
+        &self,
+        listing: &Listing,
+        keys: Keys,
+        make: fn(Listed) -> T,
+    ) -> Result<(T, Option<Keys>), Failure> {
         let map = self.view_again().await?.map;
         let needs_facts = listing.validity.is_some()
             || matches!(
@@ -521,7 +539,7 @@ impl Api {
             page = in_slices(page, |page, pause| page.sift(&piece, pause)).await?;
             page.failure.take().map_or(Ok(()), Err)?;
         }
-        page.sort(listing.own_defaults(&self.running(&map)?.config, &keys));
+        page.sort(listing.own_defaults(&self.running(&map)?.config, &keys, &page.facts));
         let page = in_slices(page, |page, pause| page.fill(&piece, pause)).await?;
         page.failure.map_or(Ok(()), Err)?;
         let last = match page.rows.is_empty() {
@@ -531,17 +549,35 @@ impl Api {
         if last.is_some() {
             tokio::time::sleep(PAUSE_PER_PAGE).await;
         }
-        let shown = |(route, reason)| {
-            Some(Route {
-                reason,
-                ..readable(&route)?
-            })
-        };
-        Ok((
-            json_lines(page.routes.into_iter().filter_map(shown)),
-            following(&keys, piece.routes(), last),
-        ))
+        Ok((make(page.routes), following(&keys, piece.routes(), last)))
     }
+
+    async fn next_pages<T>(
+        &self,
+        listing: &Listing,
+        walk: &mut Walk,
+        make: fn(Listed) -> T,
+    ) -> Result<Vec<T>, Failure> {
+        let _turn = self.listing.lock().await;
+        let at_once = match listing.table {
+            Table::Received(Some(_), _) => tables::windows_at_once(1),
+            Table::Received(None, _) => {
+                tables::windows_at_once(self.view_again().await?.map.in_service().count())
+            }
+            _ => 1,
+        };
+        walk.step(at_once, |keys| self.page(listing, keys, make))
+            .await
+    }
+}
+
+fn as_lines(routes: Listed) -> Bytes {
+    json_lines(routes.into_iter().filter_map(|(route, reason)| {
+        Some(Route {
+            reason,
+            ..readable(&route)?
+        })
+    }))
 }
 
 fn no_session(peer: IpAddr) -> Failure {
@@ -569,7 +605,18 @@ pub(crate) async fn list(
     let asked = asked.map(|(key, implied)| (key, query.matching.unwrap_or(implied)));
     let candidates = match asked {
         Some((key @ (Key::Ipv4(_) | Key::Ipv6(_)), matching)) if is_of_services => {
-            listing.within = key.prefix().map(|it| Lookup::Prefix(it, matching));
+            listing.within = key.prefix().map(|it| Lookup::of_prefix(it, matching));
+            // A first walk finds the lengths, so that the second can be streamed.
+            let mut walk = Walk::new();
+            while matches!(matching, Match::Longest) && !walk.is_over() {
+                let pages = api.next_pages(&listing, &mut walk, |it| it).await?;
+                for (route, _) in pages.iter().flatten() {
+                    listing
+                        .within
+                        .iter_mut()
+                        .for_each(|it| it.narrow_to(&route.key));
+                }
+            }
             return Ok(every_shard(api, listing));
         }
         Some((key, Match::Exact)) => vec![key],
@@ -582,7 +629,7 @@ pub(crate) async fn list(
     let mut lines = Bytes::new();
     for key in candidates {
         let _turn = api.listing.lock().await;
-        (lines, _) = api.page(&listing, Keys::One(key)).await?;
+        (lines, _) = api.page(&listing, Keys::One(key), as_lines).await?;
         if !lines.is_empty() {
             break;
         }
@@ -596,16 +643,7 @@ fn every_shard(api: Api, listing: Listing) -> Response {
         if walk.is_over() {
             return Ok(None);
         }
-        let turn = api.listing.lock().await;
-        let at_once = match listing.table {
-            Table::Received(Some(_), _) => tables::windows_at_once(1),
-            Table::Received(None, _) => {
-                tables::windows_at_once(api.view_again().await?.map.in_service().count())
-            }
-            _ => 1,
-        };
-        let pages = walk.step(at_once, |keys| api.page(&listing, keys)).await?;
-        drop(turn);
+        let pages = api.next_pages(&listing, &mut walk, as_lines).await?;
         Ok(Some((pages.concat().into(), (api, listing, walk))))
     });
     streamed("application/x-ndjson", pages)

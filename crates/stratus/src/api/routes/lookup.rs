@@ -1,14 +1,23 @@
 //! Lookups that name only a part of a route's key, and so must go through the whole table.
 
-use bgp::{Key, Prefix};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use bgp::{Family, Key, Prefix, RouteDistinguisher};
 
 use crate::api::model::Match;
 
+/// Each of these has its own longest match.
+type Table = (Family, Option<RouteDistinguisher>);
+
+/// A prefix is sought in any family, and under any route distinguisher.
 pub(crate) enum Lookup {
     /// This key, and those that differ only by a longer prefix.
     Inside(Key),
-    /// In any family, and under any route distinguisher. Each VPN has its own longest match, so all that cover it are found.
-    Prefix(Prefix, Match),
+    Exact(Prefix),
+    Within(Prefix),
+    /// With the length of the longest that each table is known to have.
+    Longest(Prefix, BTreeMap<Table, u8>),
     Mac([u8; 6]),
 }
 
@@ -26,23 +35,47 @@ impl Lookup {
     }
 
     pub(crate) fn finds(&self, key: &Key) -> bool {
-        let host = || match key {
-            Key::Opaque(key) => key.host(),
-            _ => None,
-        };
         match *self {
             Lookup::Inside(ref outer) => outer.contains(key),
-            Lookup::Mac(mac) => host().is_some_and(|it| it.0 == mac),
-            Lookup::Prefix(asked, matching) => {
-                let own = key.prefix().or_else(|| host()?.1.map(Prefix::from));
-                own.is_some_and(|own| match matching {
-                    Match::Exact => own == asked,
-                    Match::Longest => own.contains(asked),
-                    Match::Within => asked.contains(own),
-                })
-            }
+            Lookup::Mac(mac) => host(key).is_some_and(|it| it.0 == mac),
+            Lookup::Exact(asked) => prefix(key) == Some(asked),
+            Lookup::Within(asked) => prefix(key).is_some_and(|own| asked.contains(own)),
+            Lookup::Longest(asked, ref longest) => prefix(key).is_some_and(|own| {
+                own.contains(asked) && longest.get(&table(key)) <= Some(&own.len())
+            }),
         }
     }
+
+    pub(crate) fn of_prefix(asked: Prefix, matching: Match) -> Lookup {
+        match matching {
+            Match::Exact => Lookup::Exact(asked),
+            Match::Within => Lookup::Within(asked),
+            Match::Longest => Lookup::Longest(asked, BTreeMap::new()),
+        }
+    }
+
+    /// A longest match no longer finds what is shorter than this key, which it has found.
+    pub(crate) fn narrow_to(&mut self, key: &Key) {
+        if let (Lookup::Longest(_, longest), Some(own)) = (self, prefix(key)) {
+            let len = longest.entry(table(key)).or_default();
+            *len = own.len().max(*len);
+        }
+    }
+}
+
+fn host(key: &Key) -> Option<([u8; 6], Option<IpAddr>)> {
+    match key {
+        Key::Opaque(key) => key.host(),
+        _ => None,
+    }
+}
+
+fn prefix(key: &Key) -> Option<Prefix> {
+    key.prefix().or_else(|| host(key)?.1.map(Prefix::from))
+}
+
+fn table(key: &Key) -> Table {
+    (key.family(), rib::inspect::destination(key).rd())
 }
 
 #[test]
@@ -54,11 +87,18 @@ fn a_prefix_or_a_mac_alone_is_found_under_any_route_distinguisher() {
         "evpn:mac-ip,rd=1:3,tag=0,mac=02:00:5e:00:53:01,ip=10.0.0.7",
         "evpn:mac-ip,rd=1:4,tag=0,mac=02:00:5e:00:53:01",
         "::/0",
+        "10.0.0.0/8",
+        "65000:1:0.0.0.0/0",
     ];
-    let found = |lookup: Lookup| {
+    let found = |mut lookup: Lookup| {
+        for key in keys.map(|it| it.parse().unwrap()) {
+            if lookup.finds(&key) {
+                lookup.narrow_to(&key);
+            }
+        }
         Vec::from_iter((0..keys.len()).filter(|&at| lookup.finds(&keys[at].parse().unwrap())))
     };
-    let prefix = |text: &str, matching| found(Lookup::Prefix(text.parse().unwrap(), matching));
+    let prefix = |text: &str, matching| found(Lookup::of_prefix(text.parse().unwrap(), matching));
     assert_eq!(prefix("10.0.0.0/24", Match::Exact), [0, 1]);
     assert_eq!(prefix("10.0.0.0/24", Match::Within), [0, 1, 3]);
     assert_eq!(prefix("10.0.0.7/32", Match::Longest), [0, 1, 2, 3]);

@@ -211,7 +211,7 @@ fn rpki_of(facts: &Facts, config: &Config, writer: String) -> Rpki {
         _ if config.rpki.is_none() => "off",
         RoaState::Awaited => "awaited",
         RoaState::Absent => "absent",
-        RoaState::Loaded if caches.iter().any(|it| it.serial.is_some()) => "current",
+        RoaState::Loaded if facts.has_current_roas() => "current",
         RoaState::Loaded => "stale",
         RoaState::Expired => "expired",
     };

@@ -39,7 +39,11 @@ async fn with_stale_routes(parameters: &[u8]) -> Bench {
 }
 
 /// Proposes to replace one part of the text with another. The answer is empty if that is done.
-async fn refusal(bench: &mut Bench, (from, to): (&str, &str), mut asked: Value) -> String {
+pub(super) async fn refusal(
+    bench: &mut Bench,
+    (from, to): (&str, &str),
+    mut asked: Value,
+) -> String {
     let status = bench.status(0);
     assert!(status.settings.text.contains(from));
     asked["source"] = json!({"text": status.settings.text.replace(from, to)});
