@@ -6,6 +6,6 @@
 
 **Cause.** A hand-over does not compare the originated route, so each release took the peer to hold what it would have sent itself. We had known that the route stays, and missed that it outlives the key.
 
-**Fix.** That of bug 919 was undone.
+**Fix.** That of bug 919 was undone, and then made again with a rule for the hand-over.
 
-**Test.** The tester's script passed in both directions afterwards. It needs the program of 0.2.0, and is not among the cases.
+**Test.** `own_routes_follow_a_hand_over.py`.

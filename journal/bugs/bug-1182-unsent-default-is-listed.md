@@ -6,6 +6,6 @@
 
 **Cause.** They have code of their own for the originated route, which knew no peer.
 
-**Fix.** That of bug 919 was undone.
+**Fix.** They now ask `Outbound::own_default_for`, which knows the peer.
 
 **Test.** `unsent_default_is_listed.py`.

@@ -1,13 +1,16 @@
-# Bug 919: a router is sent a default route to itself
+# Bug 919: a router was sent a default route to itself
 
-**Open. A fix was undone.** **Found** by a tester of the manual's caveats.
+**Who found it.** A tester of the manual's caveats.
 
-**Seen.** The client that `default_originate.next_hops` names gets that route too, against RFC 4271 section 5.1.3.
+**How it showed.** The client that `default_originate.next_hops` names got that route too, against RFC 4271 section 5.1.3.
 
-**Cause.** The originated route has no source, so no peer is left out.
+**The cause.** The originated route had no source, so no peer was left out.
 
-**Tried.** To count its next hop as its source ([the patch](../../experiments/no-default-for-its-next-hop.patch)). That was right on the wire, but caused
-[bug 1181](bug-1181-hand-over-strands-a-default-route.md), which is worse, and [bug 1182](bug-1182-unsent-default-is-listed.md).
-A whole fix must say in the hand-over whether the peer holds the route, must announce it before going back to 0.2.0, and must give `Outbound::own_default` the peer.
+**The fix.** Its next hop counts as its source, in export, listings, counts, `why` and previews. The hand-over format defines what a peer holds of originated routes: what 0.2.0 sends.
+A departing session ends with the UPDATEs that bring that about, and a later release drops them. A session from 0.2.0 is sent the opposite ones. That also gives it ONLY_TO_CUSTOMER (bug 918) without a refresh.
 
-**Test.** `default_route_points_at_its_receiver.py`, which is expected to fail.
+**The test.** `our_default_route_is_not_sent_to_its_next_hop`, `bug_919_our_default_route_is_not_listed_for_its_next_hop`, and `own_routes_follow_a_hand_over.py` in both directions.
+
+**The cost.** One field in the hand-over format. A router whose session uses another of its addresses is still sent the route, as we cannot know that address.
+
+**Wrong guesses.** A first fix changed only export, and caused bugs [1181](bug-1181-hand-over-strands-a-default-route.md) and [1182](bug-1182-unsent-default-is-listed.md).

@@ -1,8 +1,8 @@
 //! What is valid, and likely to be regretted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Config;
+use crate::{Config, Role};
 
 impl Config {
     /// One sentence for each, without its full stop.
@@ -22,13 +22,39 @@ impl Config {
         too_large
             .map(warning)
             .chain(self.missing_gateways(None))
+            .chain(self.non_clients_with_accept_own())
             .collect()
+    }
+
+    /// RFC 4456 section 6 reflects their routes only to clients.
+    fn non_clients_with_accept_own(&self) -> impl Iterator<Item = String> {
+        let groups = self.peers().map(|(_, it)| &it.group);
+        let affected = groups.filter(|it| it.accept_own && it.role == Role::NonClient);
+        BTreeSet::from_iter(affected.map(|it| &it.name)).into_iter().map(|name| {
+            format!(
+                "no route goes back to the non-clients of group {name}, so `accept_own` only makes \
+                 their marked routes win; if they are PEs, make them clients"
+            )
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bug_924_accept_own_for_non_clients_is_warned_of() {
+        for (role, expected) in [("client", 0), ("non-client", 1)] {
+            let config = Config::parse(&format!(
+                "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+                steering.on_link = ['10.0.0.0/24']
+                group.g = {{ role = '{role}', families = ['vpnv4'], accept_own = true }}
+                peer = [{{ address = '10.0.0.1', group = 'g' }}]"
+            ));
+            assert_eq!(config.unwrap().warnings().len(), expected, "{role}");
+        }
+    }
 
     #[test]
     fn a_zone_with_half_of_the_nodes_is_warned_of() {

@@ -359,7 +359,7 @@ pub(crate) struct Group {
     pub(crate) vars: BTreeMap<String, At<Word>>,
     /// Accept an AS path that has our own AS up to so many times, 10 at most. Default: 0.
     pub(crate) allowas_in: Option<At<u8>>,
-    /// Send a VPN route back to the peer that announced it, if it has the community `accept-own` (RFC 7611).
+    /// Send a VPN route back to the client that announced it, if it has the community `accept-own` (RFC 7611).
     pub(crate) accept_own: Option<At<bool>>,
     /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
     #[serde(default)]

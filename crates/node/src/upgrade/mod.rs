@@ -12,17 +12,18 @@
 mod comparison;
 pub(crate) mod terms;
 
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc};
 
 use bgp::Dialect;
 pub use comparison::{Comparer, Digester};
-use rib::{Holds, Slice, TargetFilter};
+use rib::{Holds, OwnRouteUpdates, Slice, TargetFilter};
 
 use crate::view::View;
 
 /// A sealed session. Export has yet to add all that its peer lacks of the table.
 pub struct Departure {
     pub(crate) peer: IpAddr,
+    pub(crate) config: Arc<config::Config>,
     pub(crate) session: handover::Session,
     pub(crate) routes: Option<handover::Position>,
     pub(crate) output: Vec<Slice>,
@@ -51,13 +52,17 @@ impl Departure {
 
     /// The session as the other cluster gets it.
     pub fn into_parcel(mut self) -> handover::Parcel {
-        let output = Vec::from_iter(self.output.iter().map(Slice::bytes)).concat();
-        self.session.connection.get_or_insert_default().output = output.into();
-        if let Some((_, holds, _)) = &self.served {
+        let mut output = Vec::from_iter(self.output.iter().map(Slice::bytes)).concat();
+        let connection = self.session.connection.get_or_insert_default();
+        if let Some((dialect, holds, _)) = &self.served {
             [self.session.owed_end_of_rib, self.session.owed_refresh] =
                 holds.owed().map(terms::numbers);
             self.session.awaits_memberships = holds.awaits_memberships();
+            let own = OwnRouteUpdates::new(&self.config, self.peer, dialect, holds.owed()[0]);
+            connection.own_route_bytes = Some(own.to_portable.len() as u32);
+            output.extend(own.to_portable);
         }
+        connection.output = output.into();
         handover::Parcel {
             peer: self.peer.to_string(),
             session: handover::Message::encode_to_vec(&self.session).into(),

@@ -5,6 +5,9 @@
 use bgp::{Agreement, ByFamily, Dialect, Families, Family, GracefulRestart, LongLived};
 use handover::{Count, Result, narrow, refused};
 
+/// See [`handover::Agreement::extended_next_hop`].
+const MEMBERSHIPS_OVER_IPV6: u32 = 2 << 8 | 132;
+
 pub(crate) fn number(family: Family) -> u32 {
     let [high, low, safi] = family.numbers();
     u32::from_be_bytes([0, high, low, safi])
@@ -72,7 +75,10 @@ pub(crate) fn write(agreement: &Agreement) -> handover::Agreement {
         peer_open: peer_open.to_vec().into(),
         add_path_in: numbers(add_path_in),
         add_path_out: numbers(add_path_out),
-        extended_next_hop: numbers(extended_next_hop),
+        extended_next_hop: numbers(extended_next_hop)
+            .into_iter()
+            .chain(is_over_ipv6.then_some(MEMBERSHIPS_OVER_IPV6))
+            .collect(),
         most_labels: counts(&most_labels),
         four_byte_as,
         sends_extended_messages: max_message > bgp::MAX_MESSAGE,
@@ -80,7 +86,6 @@ pub(crate) fn write(agreement: &Agreement) -> handover::Agreement {
         enhanced_refresh,
         takes_stale,
         is_external: external,
-        is_over_ipv6,
         graceful_restart: graceful_restart.map(write_restart),
     }
 }
@@ -131,7 +136,7 @@ pub(crate) fn read(it: Option<&handover::Agreement>) -> Result<Agreement> {
         enhanced_refresh: it.enhanced_refresh,
         takes_stale: it.takes_stale,
         external: it.is_external,
-        is_over_ipv6: it.is_over_ipv6,
+        is_over_ipv6: it.extended_next_hop.contains(&MEMBERSHIPS_OVER_IPV6),
         has_block_in_key: false,
     };
     Ok(Agreement {

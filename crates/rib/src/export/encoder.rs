@@ -375,7 +375,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     #[cold]
     fn own_default(&mut self, group: &UpdateGroup, attrs: &[u8]) -> Offer<F::Payload> {
         Offer {
-            audience: Audience::AllBut(0),
+            audience: Audience::AllBut(self.draft.source(super::source_of_own(attrs))),
             form: self.draft.own_form(|out| out.extend_from_slice(attrs)),
             path_id: group.has_path_ids().into(),
             payload: F::Payload::default(),

@@ -229,7 +229,7 @@ impl ExportCensus {
     pub fn sent(&self, peer: IpAddr, family: Family) -> u64 {
         let of = |source| self.sent.get(&(family, source)).copied().unwrap_or(0);
         let has_own_default =
-            own_key(family).is_some_and(|it| self.rules.own_default(&it).is_some());
+            own_key(family).is_some_and(|it| self.rules.own_default_for(peer, &it).is_some());
         let all = match self.by_targets.get(&family).zip(self.filters.get(&peer)) {
             Some((sums, filter)) => sums.passed_by(filter).sum(),
             None => of(None),

@@ -10,7 +10,7 @@ use bgp::{
 use config::{Config, Group, LocationId, Misses, Role, Verdict};
 
 use super::{Nlri, destination, own_key};
-use crate::{Path, TargetFilter, UpdateGroups, target_filter::hides};
+use crate::{Path, TargetFilter, UpdateGroups, export::source_of_own, target_filter::hides};
 
 /// The export rules of one session, under one configuration.
 pub struct Outbound {
@@ -126,6 +126,11 @@ impl Outbound {
         Some(self.group.default_route(key.family()).filter(|_| is_it)?)
     }
 
+    /// The same if `peer` is sent it, as it is not its next hop.
+    pub fn own_default_for(&self, peer: IpAddr, key: &Key) -> Option<&[u8]> {
+        self.own_default(key).filter(|it| source_of_own(it) != peer)
+    }
+
     /// Whether a path is kept from `peer` because it came from there.
     pub fn is_own(&self, peer: IpAddr, key: &Key, path: &Path<'_>) -> bool {
         path.source == peer && !self.groups.return_to_source(key, path)
@@ -235,7 +240,7 @@ impl Outbound {
             }
             Withheld::Family => format!("{family} is not among the `families` of group {name}"),
             Withheld::OwnDefault => format!(
-                "our own default route is sent in its place (`default_originate` of group {name})"
+                "our own default route takes its place (`default_originate` of group {name})"
             ),
             Withheld::DefaultTarget => format!(
                 "the peer is sent only the default target (`rt_constrain.send` of group {name})"

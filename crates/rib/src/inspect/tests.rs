@@ -42,7 +42,7 @@ fn random_config(rng: &mut StdRng) -> Arc<Config> {
     let families = ["'ipv4', 'ipv6'", "'ipv4', 'ipv6'", "'ipv6'", "'vpnv4'"]
         .choose(rng)
         .unwrap();
-    let own_default = ["", "", "'10.8.8.1'", "'10.8.8.2', '2001:db8::8'"]
+    let own_default = ["", "", "'10.0.0.3'", "'10.8.8.2', '2001:db8::8'"]
         .choose(rng)
         .unwrap();
     let text = format!(
@@ -175,7 +175,7 @@ fn sent(
     for key in families.iter().filter_map(Key::default_route) {
         all.extend(
             rules
-                .own_default(&key)
+                .own_default_for(peer, &key)
                 .map(|it| (key, BTreeSet::from([it.to_vec()]))),
         );
     }

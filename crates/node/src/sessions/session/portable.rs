@@ -124,6 +124,7 @@ impl Replica {
             input: Bytes::copy_from_slice(self.input.from(parsed)),
             acked,
             output: Bytes::new(),
+            own_route_bytes: None,
             has_peer_fin: self.peer_fin,
             has_peer_reset: self.peer_reset,
             has_peer_notification: self.peer_notified,
@@ -163,7 +164,21 @@ impl Replica {
             State::Unknown => return Err(refused("this release does not know a session's state")),
         };
         replica.apply(Record::Input(it.input.clone()));
-        let chunks = it.output.chunks(CHUNK_BYTES).map(Bytes::copy_from_slice);
+        let dropped = it.own_route_bytes.unwrap_or(0) as usize;
+        let output = &it.output[..it.output.len().saturating_sub(dropped)];
+        let own = (replica
+            .phase
+            .established()
+            .filter(|_| it.own_route_bytes.is_none()))
+        .map(|agreed| {
+            let owed = terms::known(&session.owed_end_of_rib);
+            rib::OwnRouteUpdates::new(config, replica.peer(), &agreed.dialect, owed).from_portable
+        })
+        .unwrap_or_default();
+        let chunks = output
+            .chunks(CHUNK_BYTES)
+            .chain(own.chunks(CHUNK_BYTES))
+            .map(Bytes::copy_from_slice);
         replica.write(chunks.map(|it| Chunk::new(it).into()));
         (replica.peer_fin, replica.peer_reset) = (it.has_peer_fin, it.has_peer_reset);
         replica.peer_notified = it.has_peer_notification;

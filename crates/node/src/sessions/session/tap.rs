@@ -119,7 +119,7 @@ impl Session {
     }
 
     /// What has committed of it.
-    pub(crate) fn depart(&self) -> Departure {
+    pub(crate) fn depart(&self, config: std::sync::Arc<config::Config>) -> Departure {
         let replica = &self.replica;
         // The next owner needs one old byte: resending it always draws the peer's position.
         let acked =
@@ -140,6 +140,7 @@ impl Session {
         });
         Departure {
             peer: self.address(),
+            config,
             session: replica.to_portable(acked),
             routes: self.tap_position(),
             output,

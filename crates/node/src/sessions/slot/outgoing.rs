@@ -169,7 +169,9 @@ impl Slots {
 
     /// Its sessions as they are.
     pub(crate) fn departures(&self) -> Vec<Departure> {
-        self.sessions().map(Session::depart).collect()
+        self.sessions()
+            .map(|it| it.depart(self.view.config.clone()))
+            .collect()
     }
 
     /// Seals its slots, which takes several calls. The last returns what there is besides the sessions.

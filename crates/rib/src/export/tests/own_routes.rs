@@ -125,3 +125,21 @@ fn our_default_route_takes_a_new_next_hop_once_while_the_tables_flaps() {
     events.extend(bench.drain(&mut peer));
     assert_eq!(next_hops(events), [Some([2; 4].into())]);
 }
+
+/// Bug 919.
+#[test]
+fn our_default_route_is_not_sent_to_its_next_hop() {
+    let via = |n| {
+        config(
+            "",
+            &[&format!("default_originate.next_hops = ['{}']", address(n))],
+        )
+    };
+    let (mut bench, mut peers) = (Bench::new(via(1)), [1, 2].map(Peer::new));
+    let sent = peers.each_mut().map(|it| next_hops(bench.drain(it)));
+    assert_eq!(sent, [vec![], vec![Some(address(1))]]);
+    bench.configure(via(2));
+    bench.confirm();
+    let sent = peers.each_mut().map(|it| next_hops(bench.drain(it)));
+    assert_eq!(sent, [[Some(address(2))], [None]]);
+}

@@ -66,7 +66,7 @@ impl Audience {
     pub(super) fn of_own_defaults(&self) -> Tally {
         let mut tally = Tally::default();
         for key in Family::UNICAST.into_iter().filter_map(Key::default_route) {
-            let [old, new] = [OLD, NEW].map(|side| self.rules.as_ref()?[side].own_default(&key));
+            let [old, new] = [OLD, NEW].map(|side| self.own_default(side, &key));
             let change = match (old, new) {
                 _ if old == new => None,
                 (Some(old), Some(new)) => Some((Kind::Changed, differences(old, new).join(", "))),
@@ -85,6 +85,11 @@ impl Audience {
             }));
         }
         tally
+    }
+
+    /// A peer that is such a route's next hop is an audience by itself.
+    fn own_default(&self, side: usize, key: &Key) -> Option<&[u8]> {
+        self.rules.as_ref()?[side].own_default_for(*self.peers.first()?, key)
     }
 
     fn takes(&self, side: usize, family: Family) -> (LocationId, usize) {
@@ -226,9 +231,7 @@ impl Audience {
             (false, true) => Some(Kind::Gained),
             _ => gone.or(come).map(|_| Kind::Changed),
         };
-        let is_ours = |side: usize| {
-            (self.rules.as_ref()).is_some_and(|it| it[side].own_default(field.key).is_some())
-        };
+        let is_ours = |side| self.own_default(side, field.key).is_some();
         if had && is_ours(NEW) || has && is_ours(OLD) {
             let counted = examples.into_iter().flat_map(|it| &mut it.examples);
             (counted.filter(|it| it.key == *field.key)).for_each(|it| it.kind = Kind::Changed);

@@ -99,6 +99,10 @@ impl Preview {
             let both = [&old, &new].map(|it| {
                 (
                     it.fingerprint(),
+                    bgp::Family::UNICAST.map(|family| {
+                        it.own_default_for(*peer, &Key::default_route(family)?)
+                            .map(drop)
+                    }),
                     it.group.name.clone(),
                     it.group.export.chain().clone(),
                 )

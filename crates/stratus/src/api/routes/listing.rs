@@ -362,7 +362,7 @@ impl Listing {
                 rib::inspect::own_key(family)?,
                 config.router.address_for(peer)?,
             );
-            let attrs = rules.as_ref()?.own_default(&key)?.to_vec();
+            let attrs = rules.as_ref()?.own_default_for(peer, &key)?.to_vec();
             let is_due = match keys {
                 Keys::One(one) => *one == key,
                 Keys::After(shards, after) => shards.start == 0 && after.is_none(),

@@ -162,6 +162,16 @@ impl Recipient {
             return changing(version);
         }
         if self.rules.own_default(&paths.key).is_some() {
+            if self
+                .rules
+                .own_default_for(self.peer.address, &paths.key)
+                .is_none()
+            {
+                return Fate::new(
+                    Cause::OwnRoute,
+                    "the peer is the next hop of `default_originate`",
+                );
+            }
             let Fate { cause, reason } = delivery(session);
             let setting = match paths.key.family() {
                 bgp::Family::RtConstrain => "rt_constrain.send",

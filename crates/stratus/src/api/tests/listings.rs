@@ -55,3 +55,15 @@ async fn bug_1027_a_path_is_one_hit_if_any_peer_of_the_group_is_offered_it() {
     let hits = bench.serve(routes::counts::hits(bench.api(0), query)).await;
     assert_eq!(hits.unwrap().terms[0].routes, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn bug_919_our_default_route_is_not_listed_for_its_next_hop() {
+    let mut bench = with_routes(1).await;
+    edit(
+        &mut bench,
+        "passive",
+        "default_originate.next_hops = ['192.0.2.7']\npassive",
+    )
+    .await;
+    assert_eq!(listed(&mut bench, json!({"to": PEER})).await, [""; 0]);
+}
