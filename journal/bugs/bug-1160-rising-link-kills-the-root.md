@@ -4,8 +4,8 @@
 
 **Cause.** The first fix of [950](bug-950-dead-root.md) took a one-way link for proof of death.
 
-**Fix.** Neither one-way links nor sizes move the root any more.
+**Fix.** A one-way link moves the root only if a large loss began with it.
 
 **Test.** `link_that_comes_up_kills_the_root.py`.
 
-**Cost.** A part of 950 is open again.
+**Cost.** None.

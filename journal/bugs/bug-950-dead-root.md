@@ -1,13 +1,15 @@
 # Bug 950: a dead designated router stayed the root
 
-**Seen.** A tester of the connectors found it. The costs froze, and after five minutes the routes of all living PEs were withdrawn.
+**Who found it.** A tester of the connectors.
 
-**Cause.** The root of `[igp]` counted as alive if it had any link that both ends report. A designated router writes both ends of the link to its pseudonode, and routers that die together keep their links to each other.
+**How it showed.** The costs froze, and after five minutes the routes of all living PEs were withdrawn.
 
-**Fix, in part.** The root must reach a second router. A large loss is also never accepted while the root's component reports a link that a larger one does not report back. So routers that die together with the root no longer have the living withdrawn.
+**The cause.** The root of `[igp]` counted as alive if it had any link that both ends report. A designated router writes both ends of the link to its pseudonode, and routers that die together keep their links to each other.
 
-**Left open.** In that case the backup root does not take over: the costs stay frozen, with the dead next hops, until the dead routers' records age out (`PAIR=1`). A dead island is still taken for the IGP after five minutes if it is the larger part, or if its one-way links are not exported.
+**The fix.** The root must reach a second router. It is also passed over if a large loss begins with a larger part dropping its links to the root's part, and that part still reports them 15 s later. That ends when no such link is left.
 
-**Test.** `a_root_is_not_kept_alive_by_its_pseudonode`, `a_one_way_link_puts_the_root_in_doubt_and_does_not_move_it`, and `dead_designated_router_stays_the_root.py`.
+**The test.** `a_root_is_not_kept_alive_by_its_pseudonode`, and `dead_designated_router_stays_the_root.py`, also with `PAIR=1`.
 
-**Wrong guess.** The first fix took such a link, or a much larger component, as proof of death, and moved the root. A link that is coming up looks the same ([1160](bug-1160-rising-link-kills-the-root.md)).
+**The cost.** Dead next hops stay for those 15 s. A dead part that is the larger one, or whose one-way links the producer does not export, looks exactly like a living part that is cut off, and is believed after five minutes.
+
+**Wrong guesses.** The first fix took any one-way link, or a much larger component, as proof of death. A link that is coming up looks the same ([1160](bug-1160-rising-link-kills-the-root.md)), but no loss begins with it.

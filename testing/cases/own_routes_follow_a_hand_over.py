@@ -17,7 +17,7 @@ from families import Router
 from speakers import V4, run_lab, settle
 
 KEY = 'default_originate.next_hops = ["198.19.0.1"]\n'
-PROGRAM = os.environ.get("STRATUS_SECOND_BIN", "stratus")
+PROGRAM = os.environ.setdefault("STRATUS_SECOND_BIN", os.path.join(os.path.dirname(LAB), "stratus"))
 
 
 def check(lab):
@@ -33,7 +33,7 @@ def check(lab):
     for peer in peers:
         routes = [json.loads(it) for it in ask("--json", "show", "route", "--to", peer.address).splitlines()]
         listed = [any(it["code"] == 35 for it in route.get("other_attributes", [])) for route in routes]
-        held = [35 in attributes for _, attributes in peer.paths(V4, b"\0").values()]
+        held = [35 in attributes for _, attributes in peer.paths(V4, b"\0")]
         wrong += [f"{peer.address} holds {held}, and is listed with {listed}"] * (held != listed)
     with open(f"{lab.files}/without.toml", "w") as file:
         file.write(ask("config", "show").replace(KEY, ""))

@@ -36,6 +36,8 @@ pub struct Writer {
     pub link_state_changes: usize,
     /// The established sessions that have BGP-LS routes.
     pub producers: Vec<Producer>,
+    /// After a restart, a peer that may have had some has yet to send its table.
+    pub awaits_producer: bool,
 }
 
 /// The end of [`Worker::flush_link_state`].
@@ -65,10 +67,7 @@ impl Worker {
             let has_roas = facts.roa_state() == RoaState::Loaded;
             kinds.push((ROAS, has_roas));
             if has_roas && !view.map.duty.speaks() {
-                let is_current = (facts.roa_summary().iter())
-                    .flat_map(|it| &it.caches)
-                    .any(|it| matches!(it.1, rib::facts::CacheState::InUse(_)));
-                kinds.push((CURRENT_ROAS, is_current));
+                kinds.push((CURRENT_ROAS, facts.has_current_roas()));
             }
         }
         if view.config.learns_igp() {
@@ -100,6 +99,7 @@ impl Worker {
             budget_bytes: view.budget.total_bytes,
             link_state_changes: table.changes()[Family::LinkState as usize],
             producers: stage.producers(),
+            awaits_producer: stage.awaits_producer(),
         })
     }
 

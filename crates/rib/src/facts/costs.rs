@@ -40,6 +40,8 @@ pub struct CostTable {
     pub locations: Vec<LocationId>,
     /// Every prefix that is reached, but for default routes, with its cost from each of those.
     pub rows: BTreeMap<Prefix, Vec<u32>>,
+    /// A producer has yet to return after a restart, so a next hop without a route may be alive.
+    pub is_partial: bool,
 }
 
 /// Where the costs have come from. A new writer goes on from this.
@@ -59,13 +61,16 @@ pub struct CostSummary {
     pub weighed: BTreeSet<Producer>,
     /// Until when a large loss of routers is doubted, in seconds since 1970. Zero once that is over.
     pub doubted_until: Option<u64>,
+    /// The same for the death of the root's part of the IGP, while the rest has dropped its links to that.
+    pub root_doubted_until: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Layout {
+pub(crate) struct Layout {
     locations: Vec<LocationId>,
     /// The lengths in use, the longest first, for IPv4 and for IPv6.
     lengths: [Vec<u8>; 2],
+    is_partial: bool,
 }
 
 /// In rising order.
@@ -82,19 +87,19 @@ impl CostPage {
 /// What the IGP has for one next hop.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Reach<'a> {
-    /// Nothing has been learned yet.
+    /// Nothing has been learned of it yet.
     Unknown,
     NoRoute,
-    /// By a prefix of this length, with its costs from these locations.
-    Route(u8, &'a [LocationId], &'a [u32]),
+    /// By a prefix of this length, with its cost from each location.
+    Route(u8, &'a Layout, &'a [u32]),
 }
 
 impl Reach<'_> {
     /// The learned cost, or else the configured one. A location whose own are not known has those of `[igp]`.
     #[inline]
     pub(crate) fn cost(self, location: &Location, next_hop: IpAddr) -> u32 {
-        if let (Reach::Route(_, locations, costs), false) = (self, location.routers.is_empty()) {
-            let column = locations.iter().position(|&it| it == location.id);
+        if let (Reach::Route(_, layout, costs), false) = (self, location.routers.is_empty()) {
+            let column = layout.locations.iter().position(|&it| it == location.id);
             return costs[column.unwrap_or(0)];
         }
         location.igp.cost(next_hop)
@@ -104,7 +109,14 @@ impl Reach<'_> {
     #[inline]
     pub(crate) fn is_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
         let length = match self {
-            Reach::Unknown => return false,
+            Reach::Unknown
+            | Reach::Route(
+                _,
+                Layout {
+                    is_partial: true, ..
+                },
+                _,
+            ) => return false,
             Reach::NoRoute => 0,
             Reach::Route(length, ..) => length,
         };
@@ -152,10 +164,14 @@ impl Facts {
             let prefix = Prefix::new(next_hop, length)?;
             let rows = self.cost_page(page_of(prefix, COST_PAGES));
             let at = rows.binary_search_by_key(&prefix, |it| it.0).ok()?;
-            Some(Reach::Route(length, &layout.locations, &rows[at].1))
+            Some(Reach::Route(length, layout, &rows[at].1))
         };
         let mut lengths = layout.lengths[usize::from(next_hop.is_ipv6())].iter();
-        lengths.find_map(route).unwrap_or(Reach::NoRoute)
+        lengths.find_map(route).unwrap_or(if layout.is_partial {
+            Reach::Unknown
+        } else {
+            Reach::NoRoute
+        })
     }
 
     /// The cost of a next hop from a location.
@@ -179,6 +195,11 @@ impl Facts {
         Some(COST_PAGES.map(|it| self.cost_page(it).len()).sum())
     }
 
+    /// See [`CostTable::is_partial`].
+    pub fn has_partial_costs(&self) -> bool {
+        matches!(self.page(COST_LAYOUT), Some(Page::CostLayout(it)) if it.is_partial)
+    }
+
     /// None unless costs are to be learned.
     pub fn cost_summary(&self) -> Option<&CostSummary> {
         match self.page(COST_SUMMARY)? {
@@ -199,7 +220,14 @@ impl Facts {
     }
 
     /// Replaces all costs.
-    pub fn set_costs(&mut self, CostTable { locations, rows }: CostTable) {
+    pub fn set_costs(
+        &mut self,
+        CostTable {
+            locations,
+            rows,
+            is_partial,
+        }: CostTable,
+    ) {
         let mut pages = BTreeMap::<usize, CostPage>::new();
         let mut lengths = [Vec::new(), Vec::new()];
         for (prefix, costs) in rows {
@@ -212,7 +240,11 @@ impl Facts {
             lengths.dedup();
         }
         let all = self.pages_mut();
-        all[COST_LAYOUT] = Some(Arc::new(Page::CostLayout(Layout { locations, lengths })));
+        all[COST_LAYOUT] = Some(Arc::new(Page::CostLayout(Layout {
+            locations,
+            lengths,
+            is_partial,
+        })));
         for number in COST_PAGES {
             all[number] = pages.remove(&number).map(|it| Arc::new(Page::Costs(it)));
         }
@@ -229,11 +261,34 @@ impl Facts {
                 [self, other].map(|it| it.cost_page(number).iter().map(|row| row.0));
             self.shares_page(other, number) || ours.eq(theirs)
         };
-        { COST_PAGES }.all(is_same)
+        self.has_partial_costs() == other.has_partial_costs() && { COST_PAGES }.all(is_same)
     }
 
     /// False if every next hop has the same route and costs under both.
     pub fn may_differ_in_costs(&self, other: &Facts) -> bool {
         !(COST_LAYOUT..COST_PAGES.end).all(|it| self.shares_page(other, it))
     }
+}
+
+#[test]
+fn bug_1250_partial_costs_make_no_next_hop_unreachable() {
+    let config = Config::parse(
+        "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+        igp = { routers = ['10.0.0.1'], track = ['10.0.0.0/24', '11.0.0.0/24'] }",
+    )
+    .unwrap();
+    let [partial, whole] = [true, false].map(|is_partial| {
+        let mut facts = Facts::default();
+        facts.set_costs(CostTable {
+            locations: vec![LocationId::OWN],
+            rows: [("10.0.0.0/8".parse().unwrap(), vec![7])].into(),
+            is_partial,
+        });
+        for next_hop in [[10, 0, 0, 2], [11, 0, 0, 2]] {
+            assert_eq!(facts.resolve(&config, next_hop.into()).1, is_partial);
+        }
+        assert_eq!(facts.cost(&config.locations[0], [10, 0, 0, 2].into()), 7);
+        facts
+    });
+    assert!(whole.may_change_any_route(&partial, &config));
 }

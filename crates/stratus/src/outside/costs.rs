@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use node::Writer;
+use node::{Producer, Writer};
 use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -22,6 +22,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// For so long, the loss of over a third of the routers is taken for a fault of the feed.
 const DOUBT_TIME: Duration = Duration::from_secs(300);
+/// Routers that are only cut off have withdrawn their ends of the links by then. OSPF may take 5 s.
+const ROOT_DOUBT_TIME: Duration = Duration::from_secs(15);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
 /// The loss of so many routers is never laid to the feed.
@@ -38,6 +40,7 @@ struct Costs<'a> {
     import: ImportWatch,
     /// That of the costs in force, unless they are an earlier writer's.
     topology: Option<Topology>,
+    awaits_producer: bool,
 }
 
 pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize)) {
@@ -52,6 +55,7 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
         watch: Watch::new(Instant::now()),
         import: ImportWatch::default(),
         topology: None,
+        awaits_producer: false,
     };
     costs.import.is_uniform(&log.writer().await);
     costs.watch.inherited = costs.summary.trusted.clone();
@@ -74,14 +78,25 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
         }
         let is_due =
             (costs.watch).is_due(writer.link_state_changes, &writer.producers, Instant::now());
-        if !(is_due || has_new_roots || costs.end_doubt()) {
+        let awaited = costs.awaits_producer;
+        costs.awaits_producer = writer.awaits_producer;
+        if !(is_due || has_new_roots || costs.end_doubt() || awaited != costs.awaits_producer) {
             continue;
         }
         costs.summary.wanted = roots;
         let table = costs.step(is_uniform, has_new_roots).await;
         let edit = |facts: &mut rib::Facts| {
             facts.set_cost_summary(costs.summary.clone());
-            table.iter().for_each(|it| facts.set_costs(it.clone()));
+            // The last producer's table ends before all of it is in the Loc-RIB.
+            let is_loading = |it: &Producer| it.is_whole && !costs.summary.weighed.contains(it);
+            let is_partial = costs.awaits_producer
+                || facts.has_partial_costs() && writer.producers.iter().any(is_loading);
+            if let Some(table) = table.clone() {
+                facts.set_costs(CostTable {
+                    is_partial,
+                    ..table
+                });
+            }
         };
         if log.commit(edit).await.may_differ_in_costs(&writer.facts) {
             pause = match published.elapsed() < 2 * pause + LONGEST_DELAY {
@@ -104,11 +119,18 @@ fn wanted_roots(writer: &Writer, before: &Roots) -> Roots {
 }
 
 impl Costs<'_> {
-    /// Returns true once, when the time of doubt is over.
+    /// Returns true once, when a time of doubt is over.
     fn end_doubt(&mut self) -> bool {
         let is_over = |until: &&mut u64| (1..=unix_time().as_secs()).contains(*until);
-        let until = self.summary.doubted_until.as_mut().filter(is_over);
-        until.map(std::mem::take).is_some()
+        let both = [
+            &mut self.summary.doubted_until,
+            &mut self.summary.root_doubted_until,
+        ];
+        both.into_iter()
+            .flatten()
+            .find(is_over)
+            .map(std::mem::take)
+            .is_some()
     }
 
     /// Brings the summary up to date, and returns the new costs if there are any.
@@ -147,7 +169,14 @@ impl Costs<'_> {
     }
 
     fn costs_in(&self, topology: &Topology) -> Result<(CostTable, CostSummary), String> {
-        guarded(|| topology.costs(&self.summary.wanted, self.most_bytes))?
+        let is_root_dead = self.summary.root_doubted_until == Some(0);
+        guarded(|| {
+            let mut roots = self.summary.wanted.clone();
+            roots[0]
+                .1
+                .retain(|&it| !(is_root_dead && topology.is_root_disowned(&[it])));
+            topology.costs(&roots, self.most_bytes)
+        })?
     }
 
     /// None if it `may_wait` for routes that are being withdrawn.
@@ -195,17 +224,24 @@ impl Costs<'_> {
         topology: Topology,
         doubted_until: Option<u64>,
     ) -> Result<CostTable, String> {
+        let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))?;
+        self.summary.root_doubted_until.take_if(|_| !is_disowned);
         let (table, found) = self.costs_in(&topology)?;
-        if self.is_large_loss(&found) {
+        if self.is_large_loss(&found) || is_disowned && self.summary.routers == 0 {
+            // A link that is coming up is one-way too, but no loss begins with it.
+            if is_disowned && doubted_until.is_none() {
+                let until = (unix_time() + ROOT_DOUBT_TIME).as_secs();
+                self.summary.root_doubted_until.get_or_insert(until);
+            }
             let until = doubted_until.unwrap_or((unix_time() + DOUBT_TIME).as_secs());
             self.summary.doubted_until = Some(until);
-            if unix_time().as_secs() < until {
+            if is_disowned {
+                return Err("most of the IGP has dropped its links to the root's part".to_owned());
+            } else if unix_time().as_secs() < until {
                 let count = self.summary.routers;
                 return Err(format!(
                     "over a third of the {count} routers have vanished at once"
                 ));
-            } else if guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))? {
-                return Err("most of the IGP has dropped its links to the root's part".to_owned());
             }
         }
         let summary = &mut self.summary;

@@ -67,6 +67,7 @@ pub(super) fn facts(
     facts.set_costs(CostTable {
         locations: vec![LocationId::OWN, LocationId::named("east")],
         rows: costs.into_iter().map(row).collect(),
+        is_partial: false,
     });
     facts
 }

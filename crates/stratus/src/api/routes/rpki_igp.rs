@@ -233,7 +233,12 @@ fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<
         facts.cost_summary().cloned().unwrap_or_default(),
         facts.igp_prefixes(),
     );
-    let state = match (prefixes, &summary.frozen) {
+    let partial =
+        "a BGP-LS peer has yet to return from the restart, so every next hop counts as reachable";
+    let reason = summary
+        .frozen
+        .or(facts.has_partial_costs().then(|| partial.to_owned()));
+    let state = match (prefixes, &reason) {
         _ if !config.learns_igp() => "off",
         (None, _) => "absent",
         (Some(_), None) => "current",
@@ -250,7 +255,7 @@ fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<
     let (route, usable) = next_hop.map(|it| facts.resolve(config, it)).unzip();
     Igp {
         state: state.to_owned(),
-        reason: summary.frozen,
+        reason,
         computed_by,
         routers: summary.routers,
         prefixes: prefixes.unwrap_or(0),
