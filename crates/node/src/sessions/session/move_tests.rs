@@ -593,3 +593,21 @@ fn a_known_outage_does_not_even_make_it_late() {
     assert_eq!(cluster.reading_after(1.5), Reading::Prompt);
     assert_eq!(cluster.reading_after(1.0), Reading::Unheard);
 }
+
+/// Bug 1076.
+#[test]
+fn without_a_hold_timer_a_probe_must_be_answered_within_the_send_hold_time() {
+    let probe: Fault = |it| it.owner.probe(it.now);
+    for (answer, fault, expected_s) in [
+        (Answer::Nothing, probe, 20.0..35.0),
+        (Answer::Nothing, |it| it.fail_over(0.2), 20.0..35.0),
+        (Answer::AllIsWell, probe, 100.0..110.0),
+    ] {
+        let mut cluster = Cluster::new(0, Answer::AllIsWell);
+        cluster.run(1.0);
+        cluster.answer = answer;
+        probe(&mut cluster);
+        let lifetime_s = cluster.lifetime_s(3.0, fault);
+        assert!(expected_s.contains(&lifetime_s), "{lifetime_s}");
+    }
+}
