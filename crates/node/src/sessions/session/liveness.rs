@@ -8,10 +8,13 @@ use std::time::{Duration, Instant};
 use bfd::{Packet, State};
 use bgp::{Cease, Notification};
 
+use super::former_bfd::FormerBfd;
 use super::{Event, Replica, Session};
 use crate::peer_bfd::{self, BfdInfo, BfdPacket, Listening};
 use crate::segments::Outbound;
 use crate::sessions::journal::{BfdUp, Parting, Record};
+
+const SILENT: &str = "the peer has fallen silent";
 
 pub(super) struct Liveness {
     machine: bfd::Session,
@@ -180,6 +183,12 @@ impl Replica {
 }
 
 impl Session {
+    pub(super) fn inherit_bfd(&mut self, old: &Session) {
+        let former =
+            (old.bfd.as_ref()).and_then(|it| FormerBfd::of(&it.machine, self.replica.parsed));
+        self.former_bfd = former.map(Box::new);
+    }
+
     pub(crate) fn has_bfd(&self) -> bool {
         self.fsm.is_routing() && (self.bfd.is_some() || self.replica.bfd.is_some())
     }
@@ -211,8 +220,13 @@ impl Session {
             _ => self.bfd = wanted.map(|settings| start(settings, None)),
         }
         let Some(bfd) = &mut self.bfd else {
+            self.former_bfd = None;
             return false;
         };
+        self.former_bfd.take_if(|it| {
+            !self.fsm.has_connection()
+                || it.review(&mut self.transport.tcp, self.fsm.proposed().received(), now)
+        });
         if !bfd.is_up() && bfd.machine.expires_at().is_some_and(|at| at <= now) {
             bfd.machine.expire();
         }
@@ -224,7 +238,7 @@ impl Session {
             self.note_silence(now - heard, now);
         }
         self.follow_bfd(out, now);
-        is_overdue
+        is_overdue || self.former_bfd.as_ref().is_some_and(|it| it.is_overdue())
     }
 
     pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, out: &mut Vec<Outbound>, now: Instant) {
@@ -234,6 +248,7 @@ impl Session {
         if bfd.machine.heard().is_some() && bfd.is_multihop != arrived.is_multihop {
             return;
         }
+        self.former_bfd = None;
         (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         let is_still_up =
             packet.state == State::Up && packet.your_discriminator == bfd.discriminator;
@@ -251,9 +266,20 @@ impl Session {
         out: &mut Vec<Outbound>,
         now: Instant,
     ) {
-        if self.address().is_ipv6() == listening.scope.is_ipv6
-            && let Some(bfd) = &mut self.bfd
-            && let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
+        let is_in_scope = self.address().is_ipv6() == listening.scope.is_ipv6;
+        let Some(bfd) = self.bfd.as_mut().filter(|_| is_in_scope) else {
+            return;
+        };
+        // We are silent for the first half of this.
+        let time_to_call = bfd.settings.transmit * bfd.settings.multiplier.into() * 2;
+        let tcp = &self.transport.tcp;
+        if let Some(former) =
+            (self.former_bfd).take_if(|it| it.has_failed(listening, tcp, time_to_call))
+        {
+            bfd.failure = Some(former.is_independent);
+            self.events.push_back(Event::BfdDown(SILENT));
+            self.follow_bfd(out, now);
+        } else if let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
             // Nobody is asked until a packet is overdue, so the first intervals cannot be vouched for.
             && let least = (end - heard).saturating_sub(2 * interval).max(interval)
             && listening.until >= end.max(listening.since + least)
@@ -279,7 +305,7 @@ impl Session {
                     (Some(_), ..) => Event::BfdUp,
                     (_, false, _) => Event::BfdDown("the peer has switched it off"),
                     (_, _, Some(_)) => Event::BfdDown("the peer no longer hears us"),
-                    (_, _, None) => Event::BfdDown("the peer has fallen silent"),
+                    (_, _, None) => Event::BfdDown(SILENT),
                 });
         }
         if has_failed {

@@ -282,3 +282,40 @@ fn a_failure_is_no_hard_reset_even_with_the_c_bit() {
     let last = ends.owner.replica.unacked().last().unwrap().bytes();
     assert_eq!(last, Notification::cease(bgp::Cease::BfdDown).encode());
 }
+
+/// Bug 1119.
+#[test]
+fn a_router_whose_bfd_ends_as_it_returns_is_given_up_only_without_another_sign_of_life() {
+    for (has_c_bit, acknowledges, speaks, gone_after_s) in [
+        (true, false, true, Some(2)),
+        (false, false, true, Some(2)),
+        (true, true, false, Some(11)),
+        (false, true, false, None),
+        (true, true, true, None),
+    ] {
+        let mut ends = Ends::up("bfd.enabled = true", true, has_c_bit);
+        assert!(ends.owner.fsm.begin_restart(""));
+        let replica = taken_over(Vec::new(), ends.now).replica;
+        let mut next = Session::resume(replica, &ends.config, 1500, ends.now);
+        next.inherit(&mut ends.owner);
+        next.receive(&bgp::KEEPALIVE.repeat(speaks.into()), ends.now);
+        (ends.owner, ends.is_heard) = (next, false);
+        let (scope, since) = (crate::peer_bfd::Scope::all()[0], ends.now);
+        let found = (1..30).find(|_| {
+            ends.run(SECOND);
+            let until = ends.now;
+            super::tests::commit_some_and_parse(&mut ends.owner, usize::MAX, until);
+            if acknowledges {
+                ends.owner.acknowledge(ends.owner.replica.written, until);
+            }
+            let listening = Listening {
+                scope,
+                since,
+                until,
+            };
+            (ends.owner).handle_listening(listening, &mut Vec::new(), until);
+            ends.owner.fsm.has_ended()
+        });
+        assert_eq!(found, gone_after_s);
+    }
+}

@@ -1,0 +1,67 @@
+//! BFD that was up when its peer reconnected in a graceful restart, until the peer's next BFD packet.
+//!
+//! If none comes, the router has died, or has restarted with a new BFD session or with none. So silence
+//! alone ends nothing: the new connection is probed, and the peer is given up only without a sign of life there.
+
+use std::time::{Duration, Instant};
+
+use tcp::Connection;
+
+use crate::peer_bfd::Listening;
+
+/// TCP sends a dozen probes in this time.
+const LEAST_PROBING: Duration = Duration::from_secs(1);
+
+pub(super) struct FormerBfd {
+    expires_at: Instant,
+    detection_time: Duration,
+    /// It had the C bit, so no restart of the control plane explains its end (RFC 5882 section 4.3.1).
+    pub(super) is_independent: bool,
+    /// The length of the peer's stream when the new session was established.
+    established_at: u64,
+    probed_at: Option<Instant>,
+}
+
+impl FormerBfd {
+    pub(super) fn of(machine: &bfd::Session, established_at: u64) -> Option<FormerBfd> {
+        let ((last, heard), expires_at) = machine.heard().zip(machine.expires_at())?;
+        (machine.state() == bfd::State::Up).then_some(FormerBfd {
+            expires_at,
+            detection_time: expires_at - heard,
+            is_independent: last.is_independent,
+            established_at,
+            probed_at: None,
+        })
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        self.probed_at.is_some()
+    }
+
+    /// Call it at every tick. Returns whether the peer has outlived this BFD session.
+    pub(super) fn review(&mut self, tcp: &mut Connection, received: u64, now: Instant) -> bool {
+        if !self.is_overdue() && now >= self.expires_at {
+            self.probed_at = Some(now);
+            tcp.nudge(now);
+        }
+        // A kernel also answers for daemons that hang.
+        let is_explained = !self.is_independent || received > self.established_at;
+        self.is_overdue() && !tcp.is_probing() && is_explained
+    }
+
+    /// A passive peer begins its new BFD session only when we call, which we have done after `time_to_call`.
+    pub(super) fn has_failed(
+        &self,
+        listening: Listening,
+        tcp: &Connection,
+        time_to_call: Duration,
+    ) -> bool {
+        let wait = match tcp.is_probing() {
+            true => LEAST_PROBING,
+            false => time_to_call,
+        };
+        (self.probed_at).is_some_and(|at| {
+            listening.until >= at.max(listening.since) + wait.max(self.detection_time)
+        })
+    }
+}
