@@ -95,6 +95,16 @@ impl Session {
         }
     }
 
+    /// Changes our Detect Mult, which needs no Poll Sequence (section 6.8.12).
+    pub fn set_multiplier(&mut self, multiplier: u8) {
+        self.timers.multiplier = multiplier;
+    }
+
+    /// For how long the other end tolerates our silence.
+    pub fn remote_detection_time(&self) -> Duration {
+        self.transmit_interval() * self.timers.multiplier.into()
+    }
+
     /// This end's state.
     pub fn state(&self) -> State {
         self.state

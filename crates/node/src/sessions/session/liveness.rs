@@ -14,6 +14,9 @@ use crate::peer_bfd::{self, BfdInfo, BfdPacket, Listening};
 use crate::segments::Outbound;
 use crate::sessions::journal::{BfdUp, Parting, Record};
 
+/// Disabled BFD cannot be ended, as some routers take that for a failure. So the peer is asked to wait as long as BFD can say.
+const DISABLED_MULTIPLIER: u8 = u8::MAX;
+
 const SILENT: &str = "the peer has fallen silent";
 
 pub(super) struct Liveness {
@@ -57,10 +60,6 @@ impl Liveness {
         }
     }
 
-    fn peer_detection_time(&self) -> Duration {
-        self.machine.transmit_interval() * self.settings.multiplier.into()
-    }
-
     fn is_up(&self) -> bool {
         self.machine.state() == State::Up
     }
@@ -102,6 +101,10 @@ impl Liveness {
         now: Instant,
     ) {
         self.silent_until.take_if(|it| *it <= now);
+        self.machine.set_multiplier(match is_wanted {
+            true => self.settings.multiplier,
+            false => DISABLED_MULTIPLIER,
+        });
         while self.silent_until.is_none()
             && let Some(packet) = self.machine.poll_packet(now)
         {
@@ -144,7 +147,8 @@ pub(crate) fn answer_left_up(
     now: Instant,
 ) -> Option<Outbound> {
     let theirs = Packet::parse(&arrived.bytes)?;
-    let timers = settings.map_or(bfd::Timers::symmetric(Duration::from_secs(1), 10), timers);
+    let disabled = bfd::Timers::symmetric(Duration::from_secs(1), DISABLED_MULTIPLIER);
+    let timers = settings.map_or(disabled, timers);
     let discriminator = peer_bfd::discriminator(key, arrived.peer);
     let mut machine = bfd::Session::named(timers, discriminator);
     machine.resume(theirs, now);
@@ -196,7 +200,8 @@ impl Session {
     /// Whether the peer has been silent for longer than it would wait for us.
     pub(crate) fn is_long_silent(&self, now: Instant) -> bool {
         self.bfd.as_ref().is_some_and(|bfd| {
-            (bfd.rhythm()).is_some_and(|(heard, _)| now >= heard + bfd.peer_detection_time())
+            (bfd.rhythm())
+                .is_some_and(|(heard, _)| now >= heard + bfd.machine.remote_detection_time())
         })
     }
 
@@ -359,7 +364,7 @@ impl Session {
             state: state.to_owned(),
             multihop: heard.map(|_| *is_multihop),
             detection_ms: (heard.zip(machine.expires_at())).map(|((_, at), end)| millis(end - at)),
-            peer_detection_ms: heard.map(|_| millis(bfd.peer_detection_time())),
+            peer_detection_ms: heard.map(|_| millis(bfd.machine.remote_detection_time())),
             suspended: bfd.is_expired,
         })
     }

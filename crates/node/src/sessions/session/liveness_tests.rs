@@ -319,3 +319,21 @@ fn a_router_whose_bfd_ends_as_it_returns_is_given_up_only_without_another_sign_o
         assert_eq!(found, gone_after_s);
     }
 }
+
+/// Bug 1156.
+#[test]
+fn once_bfd_is_switched_off_the_router_bears_our_silence_for_two_minutes() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false);
+    for (keys, bears) in [("bfd.enabled = false", true), ("bfd.enabled = true", false)] {
+        ends.config = config(keys);
+        ends.owner.handle_config(&ends.config);
+        for _ in 0..2 {
+            ends.run(SECOND);
+            let expires_at = ends.router.expires_at().unwrap();
+            assert_eq!(expires_at > ends.now + 120 * SECOND, bears);
+            ends = ends.moved(|_| {});
+        }
+        ends.run(SECOND);
+        assert!(ends.router_has_stayed_up());
+    }
+}
