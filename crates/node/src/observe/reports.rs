@@ -389,7 +389,7 @@ pub enum Effect {
     Up(SlotLife),
     /// Its session of that life has ended, for this reason.
     Down(SlotLife, String),
-    /// A connection has ended that was not established.
+    /// An error that is no flap, such as the end of a connection that was not established.
     Failed(String),
     /// Its session has lost its connection, and waits for the peer to restart.
     Restarting(String),

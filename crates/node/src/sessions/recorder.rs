@@ -66,6 +66,11 @@ impl Recorder {
                 let text = format!("connection lost; its routes stay: {reason}");
                 log.note(peer, text, now).effect = Effect::Restarting(reason);
             }
+            Event::LateCause(reason) => {
+                let text = format!("before that reset: {reason}");
+                tracing::warn!(%peer, "{text}");
+                log.note(peer, text, now).effect = Effect::Failed(reason);
+            }
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)
             }

@@ -17,6 +17,8 @@ pub(crate) enum Event {
     },
     /// It has left the state Established, as one of those two says in words.
     Down(rib::SessionId, bmp::Ending),
+    /// Why the connection was lost, which the reset that was reported had overtaken.
+    LateCause(String),
     /// No End-of-RIB or End-of-RR came in time, and the stale routes are dropped.
     StaleRoutesExpired,
     BfdUp,

@@ -492,3 +492,35 @@ fn a_fin_that_was_dropped_before_a_close_is_taken_when_it_comes_again() {
         assert_eq!(session.replica.position().peer_fin, is_taken);
     }
 }
+
+/// Bug 1211.
+#[test]
+fn a_notification_that_a_reset_has_overtaken_is_the_last_error_and_no_second_flap() {
+    let (now, cease) = (Instant::now(), Notification::cease(Cease::Collision));
+    let mut replica = taken_over(cease.encode(), now).replica;
+    if let Phase::Established(agreed) = &mut replica.phase {
+        agreed.graceful_restart = Some(bgp::GracefulRestart {
+            families: Families::ALL,
+            restart_time: 60,
+            notification: true,
+            ..Default::default()
+        });
+    }
+    let view = crate::view::View::lone(Config::parse(CONFIG).unwrap());
+    let mut session = Session::resume(replica, &view.config, 1500, now);
+    session.fsm.handle_reset(&session.replica);
+    commit_and_parse(&mut session, now);
+    let (mut output, mut log) = (crate::sessions::slot::Output::default(), Default::default());
+    let peer = session.address();
+    (output.events).extend(std::iter::from_fn(|| Some((peer, session.poll_event()?))));
+    crate::sessions::recorder::Recorder::default().note_output(
+        &mut output,
+        &view.map,
+        &mut log,
+        now,
+    );
+    let effects = Vec::from_iter(log.events_after(0).events.into_iter().map(|it| it.effect));
+    assert_eq!(effects.iter().filter(|it| it.is_flap()).count(), 1);
+    let last_error = effects.iter().rev().find_map(|it| it.error());
+    assert_eq!(last_error, Some(&*format!("received {cease}")));
+}
