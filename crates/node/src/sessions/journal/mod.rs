@@ -21,7 +21,9 @@ pub(crate) use clocks::{Clocks, Elapsed, Hearing};
 pub(crate) use followers::Followers;
 pub(crate) use links::Links;
 pub(crate) use order::Order;
-pub(crate) use record::{Batch, BfdUp, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record};
+pub(crate) use record::{
+    Batch, BfdUp, Faults, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record,
+};
 pub(crate) use staleness::{Marker, Overtaken, Staleness};
 
 #[derive(Default)]

@@ -23,6 +23,7 @@ impl Replica {
             ref origin,
             ref phase,
             life,
+            faults,
             staleness,
             ref overtaken,
             reading,
@@ -83,6 +84,7 @@ impl Replica {
             is_slow_reader: reading == Reading::Slow,
             established_unix_s: life.since_s,
             moves: life.moves,
+            faulty_updates: faults.count,
         }
     }
 
@@ -198,6 +200,7 @@ impl Replica {
             replica.reading = Reading::Slow;
         }
         (replica.life.since_s, replica.life.moves) = (session.established_unix_s, session.moves);
+        replica.faults.count = session.faulty_updates;
         Ok(replica)
     }
 }

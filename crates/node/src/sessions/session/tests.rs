@@ -524,3 +524,26 @@ fn a_notification_that_a_reset_has_overtaken_is_the_last_error_and_no_second_fla
     let last_error = effects.iter().rev().find_map(|it| it.error());
     assert_eq!(last_error, Some(&*format!("received {cease}")));
 }
+
+/// Bug 1031.
+#[test]
+fn a_faulty_update_counts_once_wherever_its_owner_stops() {
+    let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()).to_bytes());
+    let multicast = [Prefix::from(IpAddr::from([224, 0, 2, 1])).into()];
+    bgp::write_announcements(&mut input, &attrs, &multicast, &dialect()).unwrap();
+    let (now, config) = (Instant::now(), Config::parse(CONFIG).unwrap());
+    for steps in 0..3 {
+        let mut session = taken_over(input.repeat(2), now);
+        (0..steps).for_each(|_| _ = commit_and_parse(&mut session, now));
+        let mut session = Session::resume(session.step_down(now), &config, 1500, now);
+        session.replay(now);
+        assert_eq!(session.faulty_updates(), 2, "{steps}");
+        commit_and_parse(&mut session, now);
+        let portable = session.replica.to_portable(0);
+        let replica = Replica::from_portable(SessionId(2), &portable, &config).unwrap();
+        assert_eq!(
+            Session::adopt(replica, &config, 1500, now).faulty_updates(),
+            2
+        );
+    }
+}
