@@ -26,6 +26,9 @@ use outages::Outages;
 /// Routes wait for so long at most, which leaves half of P3's 30 s for sending them. If the sources
 /// return by then, no client has a best path that it kept replaced by a worse one.
 const ROUTE_DEFERRAL: Duration = Duration::from_secs(15);
+/// After an outage in part, a source that is not back is awaited for so long. It may be dead, and then P3
+/// leaves 30 s for ending its routes at the client.
+const ABSENT_SOURCE_DEFERRAL: Duration = Duration::from_secs(24);
 /// Once no input is awaited, the nodes have so long to decide on what they have.
 const DECIDING_TIME: Duration = Duration::from_secs(30);
 const NAMED_IN_LOG: usize = 10;
@@ -192,8 +195,10 @@ impl Deferral {
             .as_ref()
             .filter(|_| !restart.is_running() || restart.is_partial)
         {
-            self.outages
-                .release(first_limit(view) * wait.is_partial.into());
+            (self.outages).release(|source| match wait.is_partial {
+                true => first_limit(partial_limit(source, &self.slots, view)),
+                false => Duration::ZERO,
+            });
         }
         if restart.is_running() && !has_answered {
             (self.outages).note_whole(|it| {
@@ -247,14 +252,20 @@ impl Deferral {
             true => self.outages.longest_wait(),
             false => self.waited(view, now).unwrap_or_default(),
         };
-        let longest = Duration::from_secs(view.config.restart.deferral_time.into());
-        let (needed, limit) = match restart.stage {
-            RestartStage::AwaitingRestartingPeers => (Table::Whole, longest),
-            _ => (Table::Paused, first_limit(view)),
+        let longest = deferral_time(view);
+        let needed = match restart.stage {
+            RestartStage::AwaitingRestartingPeers => Table::Whole,
+            _ => Table::Paused,
+        };
+        let is_within = |limit| match needed {
+            Table::Whole => waited < limit,
+            Table::Paused => waited < first_limit(limit),
         };
         let is_overdue = waited >= longest && !decider.shards.awaits_roas();
         self.warn_of_awaited(view, is_overdue);
-        let awaits_peers = waited < limit && self.short_of(needed, view).next().is_some();
+        let awaits_peers = is_within(longest)
+            && (self.short_of(needed, view))
+                .any(|it| !restart.is_partial || is_within(partial_limit(it, &self.slots, view)));
         let awaits_costs = self
             .producers()
             // One that is restarting too ends its table only after we have ended ours.
@@ -273,7 +284,8 @@ impl Deferral {
             wait.stage = Stage::Receiving;
         }
         let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
-        let on_demand = on_demand.filter(|_| has_all && waited < limit && self.known.has_served);
+        let on_demand =
+            on_demand.filter(|_| has_all && is_within(longest) && self.known.has_served);
         let is_quiet = wait.is_quiet(on_demand, now);
         wait.advance(has_all && is_quiet, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
@@ -311,9 +323,21 @@ impl Deferral {
     }
 }
 
+fn deferral_time(view: &View) -> Duration {
+    Duration::from_secs(view.config.restart.deferral_time.into())
+}
+
+/// For how long a peer waits for a source that was cut off with it.
+fn partial_limit(source: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Duration {
+    match (slots.get(&slot_of(source))).is_some_and(|it| it.connected.contains_key(&source)) {
+        true => deferral_time(view),
+        false => deferral_time(view).min(ABSENT_SOURCE_DEFERRAL),
+    }
+}
+
 /// An absent peer must leave time for those that send their routes only after our End-of-RIB.
-fn first_limit(view: &View) -> Duration {
-    Duration::from_secs(view.config.restart.deferral_time.into()) * 5 / 6
+fn first_limit(limit: Duration) -> Duration {
+    limit * 5 / 6
 }
 
 fn sent_by(peer: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Option<Table> {

@@ -128,10 +128,17 @@ impl Outages {
         }
     }
 
-    /// A restart has ended. While sources are missing, it releases only the peers that have waited for `least`.
-    pub(super) fn release(&mut self, least: Duration) {
+    /// A restart has ended. While sources are missing, it releases only the peers that have waited long enough for each.
+    pub(super) fn release(&mut self, least_wait: impl Fn(IpAddr) -> Duration) {
         self.all.retain_mut(|it| {
             it.sources = &it.sources - &std::mem::take(&mut it.whole);
+            let least = it
+                .sources
+                .iter()
+                .copied()
+                .map(&least_wait)
+                .max()
+                .unwrap_or_default();
             for (peer, _) in it.returned.extract_if(.., |_, waited| *waited >= least) {
                 it.peers.remove(&peer);
                 it.sources.remove(&peer);
@@ -146,7 +153,7 @@ impl Outages {
     }
 
     pub(super) fn tick(&mut self, view: &View) {
-        let longest = Duration::from_secs(view.config.restart.deferral_time.into());
+        let longest = super::deferral_time(view);
         let had = self.all.len();
         self.all.retain_mut(|it| {
             it.age += TICK;

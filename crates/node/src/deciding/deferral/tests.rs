@@ -249,7 +249,7 @@ fn a_peer_that_most_lists_lack_is_not_awaited_but_a_lost_list_says_nothing() {
 /// Bug 1154.
 #[test]
 fn each_client_waits_for_the_whole_time_from_its_own_return() {
-    for away_s in [170, 200] {
+    for away_s in [14, 170, 200] {
         let (mut node, bystander) = (Node::new(), [10, 0, 0, 9].into());
         for peer in [PEER, CLIENT, bystander] {
             node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
@@ -257,7 +257,7 @@ fn each_client_waits_for_the_whole_time_from_its_own_return() {
         node.connect(bystander, None);
         node.is_restarting_after(away_s);
         node.connect(CLIENT, None);
-        for (seconds, waits) in [(179, true), (2, false)] {
+        for (seconds, waits) in [(23, true), (2, false)] {
             assert_eq!(node.is_restarting_after(seconds), waits);
             let cut_off = node.deferral.outages.poll_cut_off().unwrap();
             assert!(cut_off.contains(&CLIENT) == waits && !cut_off.contains(&bystander));
@@ -271,4 +271,23 @@ fn the_first_start_of_a_cluster_waits_for_nobody() {
     node.deferral.known = KnownPeers::default();
     node.deferral.known.follow(&BTreeSet::new(), &[PEER].into());
     assert!(!node.is_restarting_after(1));
+}
+
+/// Bug 1153.
+#[test]
+fn after_an_outage_in_part_only_a_source_that_is_back_is_awaited_beyond_p3() {
+    for is_back in [false, true] {
+        let mut node = Node::new();
+        for peer in [PEER, CLIENT] {
+            node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
+        }
+        node.connect(CLIENT, None);
+        assert!(node.is_restarting_after(23));
+        if is_back {
+            node.connect(PEER, None);
+            assert!(node.is_restarting_after(156));
+        }
+        assert!(!node.is_restarting_after(2));
+        assert!(node.deferral.outages.poll_cut_off().unwrap().is_empty());
+    }
 }
