@@ -33,8 +33,8 @@ impl Withholding {
             return Withheld::Nothing;
         };
         let was_cut_off = is_just_lost || self.cut_off.contains(&session.address());
-        // A restart of its own explains its silence, and it may use no route before our End-of-RIB.
-        if !self.concerns_all(view) && (!was_cut_off || theirs.restarting) {
+        // Restart State does not show that it has kept nothing: FRR sets that for minutes after its start.
+        if !self.concerns_all(view) && !was_cut_off {
             return Withheld::Nothing;
         }
         let stage = match self.outage {
