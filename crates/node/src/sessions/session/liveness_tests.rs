@@ -256,7 +256,7 @@ fn a_router_with_the_c_bit_may_return_with_a_new_bfd_session() {
 
 /// Bug 1212.
 #[test]
-fn a_close_counts_as_silence_only_if_the_router_names_that_cause() {
+fn a_close_before_bfd_can_expire_counts_as_silence_only_if_the_router_names_that_cause() {
     let cease = |it| bmp::Ending::Received(Notification::cease(it).encode());
     for (ending, is_silence) in [
         (bmp::Ending::PeerClosed, false),
@@ -335,5 +335,19 @@ fn once_bfd_is_switched_off_the_router_bears_our_silence_for_two_minutes() {
         }
         ends.run(SECOND);
         assert!(ends.router_has_stayed_up());
+    }
+}
+
+/// Bug 928.
+#[test]
+fn a_close_counts_as_silence_if_nothing_shows_that_the_router_has_heard_us() {
+    for has_acknowledged in [false, true] {
+        let mut ends = Ends::up("bfd.enabled = true", true, false);
+        ends.run(5 * SECOND);
+        for offset in [0, has_acknowledged.into()] {
+            (ends.owner.transport.detour).note_acknowledged(offset, ends.now - 4 * SECOND);
+        }
+        ends.owner.note_ending(&bmp::Ending::PeerClosed, ends.now);
+        assert_eq!(ends.owner.silence(ends.now).is_none(), has_acknowledged);
     }
 }

@@ -113,13 +113,24 @@ impl Session {
         self.table.silence = Some((now.checked_sub(time).unwrap_or(now), now));
     }
 
-    /// A peer that is still heard may say that it no longer hears us.
+    /// A peer that is still heard may no longer hear us. If its BFD finds that, it may close without naming a cause.
     pub(super) fn note_ending(&mut self, ending: &Ending, now: Instant) {
-        // Hold Timer Expired, and the Cease "BFD is down".
-        if let Ending::Received(message) = ending
-            && matches!(message[bgp::HEADER_LEN..], [4, ..] | [6, 10, ..])
-        {
-            self.note_silence(self.replica.bfd_patience().unwrap_or_default(), now);
+        let patience = self.replica.bfd_patience();
+        // Its BFD cannot have expired so soon after it has acknowledged bytes of ours.
+        let heard_us = (self.transport.delivered_at()).unwrap_or(self.timers.started);
+        let may_have_expired = patience.is_some_and(|it| now >= heard_us + it);
+        let may_be_deaf = match ending {
+            Ending::PeerClosed => may_have_expired,
+            Ending::Received(message) => match message[bgp::HEADER_LEN..] {
+                // Hold Timer Expired, the Cease "BFD is down", and a Cease without a subcode.
+                [4, ..] | [6, 10, ..] => true,
+                [6, 0, ..] => may_have_expired,
+                _ => false,
+            },
+            _ => false,
+        };
+        if may_be_deaf {
+            self.note_silence(patience.unwrap_or_default(), now);
         }
     }
 
