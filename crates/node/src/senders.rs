@@ -60,3 +60,36 @@ pub(crate) struct Missing {
     pub(crate) waited: Option<(u32, Duration)>,
     pub(crate) outages: Vec<Outage>,
 }
+
+impl Outage {
+    pub(crate) fn to_portable(&self) -> handover::Outage {
+        let Outage {
+            peers,
+            sources,
+            kept_for,
+            age,
+            // The other cluster sees these in the sessions that it is given.
+            returned: _,
+            whole: _,
+        } = self;
+        handover::Outage {
+            peers: peers.iter().map(IpAddr::to_string).collect(),
+            sources: sources.iter().map(IpAddr::to_string).collect(),
+            kept_ms: kept_for.as_millis() as u64,
+            age_ms: age.as_millis() as u64,
+        }
+    }
+
+    pub(crate) fn from_portable(it: &handover::Outage) -> handover::Result<Outage> {
+        let parse = |all: &[String]| {
+            handover::Result::from_iter(all.iter().map(|it| handover::parse::<IpAddr>(it)))
+        };
+        Ok(Outage {
+            peers: parse(&it.peers)?,
+            sources: parse(&it.sources)?,
+            kept_for: Duration::from_millis(it.kept_ms),
+            age: Duration::from_millis(it.age_ms),
+            ..Outage::default()
+        })
+    }
+}

@@ -115,6 +115,18 @@ impl Worker {
         self.deciding.as_ref()?.stage.settled()
     }
 
+    /// On the same: the peers that were cut off together.
+    pub fn outages(&mut self) -> Vec<handover::Outage> {
+        let deciding = self.deciding.as_mut().expect("it is asked on its thread");
+        deciding.stage.deferral().portable_outages()
+    }
+
+    /// On the same: takes in those of another cluster.
+    pub fn adopt_outages(&mut self, all: &[handover::Outage]) -> Result<()> {
+        let deciding = self.deciding.as_mut().expect("it is asked on its thread");
+        deciding.touch().deferral().adopt_outages(all)
+    }
+
     /// On the same: gives paths the ids that they have in the other cluster.
     pub fn renumber(
         &mut self,

@@ -36,7 +36,7 @@ impl KnownPeers {
         std::mem::take(&mut self.has_changed).then(|| self.all.iter().copied().collect())
     }
 
-    fn add(&mut self, peers: Vec<IpAddr>) {
+    pub(super) fn add(&mut self, peers: Vec<IpAddr>) {
         self.has_served |= !peers.is_empty();
         let had = self.all.len();
         let new = peers.into_iter().filter(|&it| self.all.insert(it));

@@ -18,7 +18,7 @@ use rib::{LocRib, LogIndex};
 
 use super::decider::Decider;
 use crate::clock::REPEAT_INTERVAL;
-use crate::senders::{Missing, Producer, QUIET_TIME, Senders, Table};
+use crate::senders::{Missing, Outage, Producer, QUIET_TIME, Senders, Table};
 use crate::view::View;
 use known::KnownPeers;
 use outages::Outages;
@@ -102,6 +102,24 @@ impl Deferral {
             self.timer = Some((number, waited, now));
         }
         self.outages.merge(missing.outages);
+    }
+
+    pub(crate) fn portable_outages(&self) -> Vec<handover::Outage> {
+        self.outages.all.iter().map(Outage::to_portable).collect()
+    }
+
+    /// Replaces the outages with those of the cluster whose sessions this one takes over.
+    pub(crate) fn adopt_outages(&mut self, all: &[handover::Outage]) -> handover::Result<()> {
+        let all: Vec<_> = handover::Result::from_iter(all.iter().map(Outage::from_portable))?;
+        (self.known).add(
+            all.iter()
+                .filter(|it| it.matters())
+                .flat_map(|it| &it.sources)
+                .copied()
+                .collect(),
+        );
+        self.outages.replace(all);
+        Ok(())
     }
 
     fn waited(&self, view: &View, now: Instant) -> Option<Duration> {

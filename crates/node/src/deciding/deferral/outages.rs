@@ -38,7 +38,7 @@ impl Outage {
         self
     }
 
-    fn matters(&self) -> bool {
+    pub(super) fn matters(&self) -> bool {
         self.peers.len() > 1 && !self.sources.is_empty() && !self.kept_for.is_zero()
     }
 }
@@ -95,6 +95,10 @@ impl Outages {
             self.has_changed = true;
         }
         self.all.sort_by_key(|it| std::cmp::Reverse(it.age));
+    }
+
+    pub(super) fn replace(&mut self, all: Vec<Outage>) {
+        (self.all, self.has_changed) = (all, true);
     }
 
     /// A node that is out of service misses the returns, and is told again by the others.

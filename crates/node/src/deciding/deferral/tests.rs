@@ -291,3 +291,24 @@ fn after_an_outage_in_part_only_a_source_that_is_back_is_awaited_beyond_p3() {
         assert!(node.deferral.outages.poll_cut_off().unwrap().is_empty());
     }
 }
+
+/// Bug 1155.
+#[test]
+fn an_outage_passes_to_another_cluster() {
+    let (mut old, mut new) = (Node::new(), Node::new());
+    for peer in [PEER, CLIENT] {
+        old.deferral.handle_loss(peer, 9 * SECOND, &old.view);
+    }
+    new.deferral.known = KnownPeers::default();
+    (new.deferral.adopt_outages(&old.deferral.portable_outages())).unwrap();
+    assert!(
+        new.deferral
+            .outages
+            .poll_cut_off()
+            .unwrap()
+            .contains(&CLIENT)
+    );
+    assert!(!new.is_restarting_after(50) && new.deferral.known.all.contains(&PEER));
+    new.connect(CLIENT, None);
+    assert!(new.is_restarting_after(10));
+}

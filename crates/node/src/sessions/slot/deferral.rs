@@ -138,7 +138,8 @@ impl Slots {
                 ..Senders::default()
             };
             for session in &owner.sessions {
-                if session.replica.phase.established().is_some() {
+                // A shadow's mirror is established also while its peer is away.
+                if session.replica.phase.established().is_some() && view.map.duty.speaks() {
                     senders
                         .connected
                         .insert(session.address(), session.replica.id);

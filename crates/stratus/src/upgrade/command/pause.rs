@@ -132,6 +132,10 @@ impl Upgrade<'_> {
         index: u64,
         differences: &[Difference],
     ) -> Result<usize> {
+        // A node that has just entered service may have yet to hear of some.
+        let outages = (sealed.iter().map(|it| &it.outages))
+            .max_by_key(|all| all.iter().map(|it| it.peers.len()).sum::<usize>());
+        let outages = outages.cloned().unwrap_or_default();
         let (sessions, hold_downs): (Vec<_>, Vec<_>) = sealed
             .into_iter()
             .map(|it| (it.sessions, it.hold_downs))
@@ -182,6 +186,7 @@ impl Upgrade<'_> {
                 index,
                 corrections: corrections.clone(),
                 configuration_version,
+                outages: outages.clone(),
                 ..part
             }))
         };

@@ -28,7 +28,7 @@ impl Service {
     ) -> Result<Reply> {
         let (pause, index, began) = ((self.attempt, round), LogIndex(index), Instant::now());
         let room_bytes = Arc::new(BACKLOG_BYTES.min(crate::heap::budget_bytes() / 16).into());
-        self.on_groups(async |group| {
+        let parts = self.on_groups(async |group| {
             let sealed = self.until(group, "its sessions do not come to rest", move |it| {
                 let reply = match is_rehearsal {
                     true => Some(Reply::default()),
@@ -49,8 +49,12 @@ impl Service {
                 reply.sessions = all.into_iter().map(Departure::into_parcel).collect();
             }
             Ok(reply)
-        })
-        .await
+        });
+        let mut reply = parts.await?;
+        let deciding = self.handle.threads.of_deciding();
+        reply.outages =
+            (self.handle.on_worker(deciding, |it, _| it.outages()).await).map_err(failed)?;
+        Ok(reply)
     }
 
     async fn write_backlogs(
@@ -111,13 +115,14 @@ impl Service {
             (self.attempt, self.serial),
             corrections.collect::<Result<Arc<[_]>>>()?,
         );
-        self.on_groups(async |group| {
+        let parts = self.on_groups(async |group| {
             let part = Adopt {
                 sessions: self.part_for(group, &all.sessions, |it| &it.peer)?,
                 hold_downs: self.part_for(group, &all.hold_downs, |it| &it.peer)?,
                 index: all.index,
                 configuration_version: all.configuration_version,
                 corrections: Vec::new(),
+                outages: Vec::new(),
             };
             let corrections = corrections.clone();
             self.until(group, "it takes no sessions", move |it| {
@@ -125,7 +130,11 @@ impl Service {
             })
             .await?;
             self.await_commit(group).await
-        })
-        .await
+        });
+        let reply = parts.await?;
+        let adopt = move |it: &mut node::Worker, _| it.adopt_outages(&all.outages);
+        let deciding = self.handle.threads.of_deciding();
+        (self.handle.on_worker(deciding, adopt).await).map_err(failed)??;
+        Ok(reply)
     }
 }
