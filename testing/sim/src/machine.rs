@@ -411,7 +411,12 @@ impl Process {
         while let Some((to, handover)) = worker.poll_handover() {
             effects.push(Effect::Handover(number, to, handover));
         }
-        effects.extend(std::iter::from_fn(|| worker.poll_request()).map(Effect::Request));
+        while let Some(request) = worker.poll_request() {
+            // A node outlives that bug, but a run must show it.
+            let is_damaged = matches!(request, cluster::Request::Damaged { .. });
+            assert!(!is_damaged, "a copy could not apply its journal");
+            effects.push(Effect::Request(request));
+        }
         while let Some((to, lane, bytes)) = worker.poll_message() {
             effects.push(Effect::Message(to, lane, bytes));
         }

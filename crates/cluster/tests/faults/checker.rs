@@ -28,6 +28,8 @@ pub(crate) struct Checker {
     pub(crate) rebirths: usize,
     /// An operator has founded a second cluster on purpose.
     pub(crate) allows_rivals: bool,
+    /// The standbys of the first slot that have asked to be dropped.
+    pub(crate) damaged: Vec<stratus_cluster::Holder>,
 }
 
 impl Checker {
@@ -120,7 +122,11 @@ impl Checker {
         }
         check_map(map);
         if let Some((_, (old, _))) = history.maps.last_key_value() {
-            check_change(old, map);
+            let mut before = Arc::clone(old);
+            for dropped in (self.damaged.iter()).filter(|it| !map.slots[0].standbys.contains(it)) {
+                (Arc::make_mut(&mut before).slots[0].standbys).retain(|it| it != dropped);
+            }
+            check_change(&before, map);
             self.tenures_ended += old
                 .in_service()
                 .filter(|&node| map.tenure(node).is_none())

@@ -1,6 +1,6 @@
 //! Slots whose copies are all out of service, and copies that do not finish.
 
-use crate::world::{World, ms};
+use crate::world::{World, id, ms};
 
 #[test]
 fn last_copies_are_waited_for_ten_seconds() {
@@ -83,4 +83,26 @@ fn a_copy_that_hangs_is_begun_again() {
     world.run(ms(100_000));
     assert!(!world.status(world.leader()).settled);
     world.settle();
+}
+
+#[test]
+fn damaged_standbys_are_replaced_and_stay_in_service() {
+    let mut world = World::running(3, 6);
+    let map = world.map(0);
+    for &holder in &map.slots[0].standbys {
+        world.checker.damaged.push(holder);
+        let request = stratus_cluster::Request::Damaged {
+            generation: map.generation,
+            slot: stratus_cluster::SlotId(0),
+            holder,
+        };
+        let (node, now) = ((0..3).find(|&it| id(it) == holder.node).unwrap(), world.now);
+        world.process(node).member.handle_request(request, now);
+    }
+    world.run(ms(100));
+    world.settle();
+    let (old, new) = (&map.slots[0], &world.map(0).slots[0]);
+    assert_eq!((new.epoch, new.standbys.len()), (old.epoch, 2));
+    assert!(new.standbys.iter().all(|it| !old.standbys.contains(it)));
+    assert_eq!(world.checker.tenures_ended, 0);
 }

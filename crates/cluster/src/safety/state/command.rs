@@ -129,12 +129,16 @@ pub(crate) enum CaughtUp {
     Slot(Synced),
     /// The joiner says so itself.
     Shard(ShardId, Holder),
+    /// The reverse: a copy of a slot says that it is damaged, and is dropped.
+    NoLonger(SlotId, Holder),
 }
 
 impl CaughtUp {
     pub(crate) fn applies_to(&self, map: &Map) -> bool {
         match *self {
             CaughtUp::Slot(synced) => synced.applies_to(map),
+            CaughtUp::NoLonger(slot, holder) => (map.slot(slot))
+                .is_some_and(|it| it.standbys.contains(&holder) || it.joiners.contains(&holder)),
             CaughtUp::Shard(shard, joiner) => {
                 (map.shards.get(shard.index())).is_some_and(|it| it.joiner == Some(joiner))
             }

@@ -315,7 +315,7 @@ fn begin_epoch(slot: &mut Slot, owner: NodeId, index: LogIndex) {
     slot.lagging = None;
 }
 
-fn drop_copy(slot: &mut Slot, node: NodeId) {
+pub(super) fn drop_copy(slot: &mut Slot, node: NodeId) {
     slot.standbys.retain(|standby| standby.node != node);
     slot.joiners.retain(|joiner| joiner.node != node);
     slot.lagging.take_if(|joiner| joiner.node == node);

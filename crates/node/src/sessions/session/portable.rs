@@ -40,6 +40,7 @@ impl Replica {
             epoch_since: _,
             in_hand: _,
             is_unparsed: _,
+            is_damaged: _,
             inherited_bugs: _,
             fed: _,
             refreshed: _,

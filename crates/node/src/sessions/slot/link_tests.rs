@@ -679,3 +679,26 @@ fn the_end_of_a_session_is_told_once_whenever_its_slot_moves() {
         assert_eq!(ended[0] + ended[1], 1, "after {steps} steps");
     }
 }
+
+#[test]
+fn a_record_that_does_not_fit_ends_no_node_and_at_most_its_session() {
+    for (is_stray, record) in [
+        (false, Record::Followed(7)),
+        (false, Record::Left(Vec::new())),
+        (false, Record::Inherited(rib::SessionId(99))),
+        (true, Record::PeerFin),
+    ] {
+        let mut pair = Pair::new(|_, _| {});
+        pair.add(0, Vec::new());
+        pair.change(|map, b| map.slots[0].joiners.push(b));
+        pair.run(2000);
+        let id = rib::SessionId(pair.session(0).replica.id.0 + u64::from(is_stray));
+        let slots = pair.a.slots();
+        let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+        (owner.followers).append(&mut owner.journal, vec![(id, record)], 0, &mut slots.links);
+        pair.run(2000);
+        assert_eq!(sessions(&mut pair.a, 0).len(), usize::from(is_stray));
+        let mut requests = std::iter::from_fn(|| pair.b.poll_request());
+        assert!(requests.any(|it| matches!(it, cluster::Request::Damaged { .. })));
+    }
+}
