@@ -611,3 +611,13 @@ fn without_a_hold_timer_a_probe_must_be_answered_within_the_send_hold_time() {
         assert!(expected_s.contains(&lifetime_s), "{lifetime_s}");
     }
 }
+
+/// Bug 1153.
+#[test]
+fn a_silent_peer_that_acknowledges_everything_was_not_cut_off() {
+    for (answer, was_cut_off) in [(Answer::Sparingly, false), (Answer::Nothing, true)] {
+        let mut cluster = Cluster::new(9, answer);
+        assert!(!cluster.run(20.0));
+        assert_eq!(cluster.owner.silence(cluster.now).is_some(), was_cut_off);
+    }
+}
