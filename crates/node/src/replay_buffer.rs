@@ -15,6 +15,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use cluster::{SLOTS, SlotId, slot_of};
 
+use crate::segments;
+
 /// A busy peer must not push out the one segment of a quiet peer in the same slot.
 const FRAMES_PER_PEER: usize = 3;
 const FRAMES_PER_SLOT: usize = 12;
@@ -66,7 +68,17 @@ impl ReplayBuffer {
         ReplayBuffer(vec![Default::default(); SLOTS])
     }
 
-    pub(crate) fn keeps(segment: &tcp::Segment<'_>) -> bool {
+    /// A signed reset is sent only once, so none may displace it that its session would refuse.
+    pub(crate) fn admits(packet: &wire::Packet<'_>, config: &config::Config) -> bool {
+        let is_genuine = || {
+            let peer = config.peer(packet.segment.src.ip());
+            segments::check(packet, peer, peer.and_then(segments::password)).is_ok()
+        };
+        Self::keeps(&packet.segment)
+            && (!packet.segment.flags.contains(tcp::Flags::RST) || is_genuine())
+    }
+
+    fn keeps(segment: &tcp::Segment<'_>) -> bool {
         let has = |flag| segment.flags.contains(flag);
         !segment.payload.is_empty() || has(tcp::Flags::FIN) || has(tcp::Flags::RST)
     }

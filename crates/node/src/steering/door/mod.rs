@@ -152,7 +152,9 @@ impl Door {
         let segment = packet.map(|packet| &packet.segment).filter(|_| !is_syn);
         let is_trusted = segment.is_some_and(|it| self.directory.trusts(Flow::new(it.dst, it.src)));
         let is_forwarded = is_trusted && owner != view.me;
-        if let Some(segment) = segment.filter(|it| is_forwarded && ReplayBuffer::keeps(it)) {
+        if let Some(Packet { segment, .. }) =
+            packet.filter(|it| is_forwarded && ReplayBuffer::admits(it, &view.config))
+        {
             self.forwarder.replay_buffer.note(
                 peer,
                 segment.seq,
