@@ -113,6 +113,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How do nodes outlive the loss of their own switch? | [second-path](second-path.md) |
 | What did a second reader find in the threaded node? | [second-reading](second-reading.md) |
 | What happens when a route triggers a panic or an endless loop? | [containing-bugs](containing-bugs.md) |
+| What happens when a copy cannot apply a journal record? | [damaged-copies](damaged-copies.md) |
 | Where do the memory and an idle node's time go? | [memory](memory.md), [idle](idle.md) |
 | How does a node stay inside a budget, and which peer pays? | [memory-budget](memory-budget.md), [tombstones](tombstones.md), [hold-down](hold-down.md) |
 

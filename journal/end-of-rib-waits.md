@@ -29,4 +29,18 @@ A restarting peer may send nothing before our End-of-RIB, so its silence proves 
 Every node hears of each session that ends after a silence. When one of those peers returns, a partial restart runs the same votes for them alone.
 
 Wrong guesses: to set Restart State for them (bug 1151), one timer for all (bug 1154), to take any close by a peer with BFD for a silence (bug 1212), and that a refresh could wait (bug 1153). The second vote also made a new cluster wait for its first peers, until a first start was told apart.
-A dead source cannot be told from one that is out of reach, so a client that was cut off as it died keeps its routes for `deferral_time`.
+
+## A dead source and a late one
+
+A client returns at time 0. In one run its source is dead, and in another it is out of reach until 60 s. Until then we get the same packets in both.
+In the first, P3 wants the routes gone by 30 s, since one reflector that never restarted would send End-of-RIB at once. So they go in the second too. No fact can avoid that.
+
+| candidate | verdict |
+| --- | --- |
+| The client's Restart State or Forwarding State | No. FRR sets the first although it has kept routes, and a router that has booted may clear both, as does one that was only cut off. Neither says anything of the source. |
+| The source's host answers a ping or a SYN | Not built. It is silent in both runs above, and a host that answers may never run BGP again. |
+| A silent peer's kernel acknowledged our KEEPALIVEs | Used: that peer was not cut off. It does not help with a loss of power. |
+| Wait `deferral_time` for all | Broke P3 (bug 1153), also for third peers' withdrawals that the client had missed. |
+| **The source has a session again** | Chosen. Its table is then awaited for `deferral_time`. Any other source gets 24 s, in which we dial it four times or more. |
+
+A source with graceful restart needs none of this, as we keep its routes and send them again. A restart of the whole cluster keeps `deferral_time`, as one reflector would defer too (RFC 4724 section 4.1).

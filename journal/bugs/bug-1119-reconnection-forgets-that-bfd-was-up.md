@@ -1,14 +1,22 @@
-# Bug 1119: a reconnection forgets that BFD was up
-
-Open. Its fix was undone.
+# Bug 1119: a reconnection forgot that BFD was up
 
 **Who found it.** A tester.
 
-**How it showed.** A peer that died between its return and its next BFD packet was not found dead (`reconnection_forgets_that_bfd_was_up.py`). Only the hold timer is left.
+**How it showed.** A peer that died between its return and its next BFD packet was left to the hold timer.
 
-**The cause.** The new session begins in Down.
+**The cause.** The new session's BFD begins in Down.
 
-**The fix that was tried** inherited BFD that has the C bit ([the patch](../../experiments/inherit-bfd.patch)), and the case passed. It caused [bug 1210](bug-1210-inherited-bfd-closes-a-returning-peer.md).
-That takes one ordinary restart, while this bug takes a restart and then a death within one BFD interval.
+**The fix.** The new session inherits only the deadline, which any BFD packet cancels. At the deadline it probes the new connection, as the peer may have returned with new BFD, or with none.
 
-**What may work.** Inherit only the deadline, and let any packet of the peer's cancel it.
+| the peer | verdict |
+| --- | --- |
+| answers no TCP probe for a second, or for its detection time | BFD has failed |
+| answers, and had no C bit or has sent a message since its return | it lives |
+| had the C bit, and only its kernel answers | BFD has failed once we have called in vain, by default after 10 s |
+
+**The test.** `a_router_whose_bfd_ends_as_it_returns_is_given_up_only_without_another_sign_of_life`, and the case `reconnection_forgets_that_bfd_was_up`.
+
+**The cost.** The last row also closes, once, a live router that drops its BFD without AdminDown, returns within the detection time, and then sends nothing. RFC 5882 section 4.3.1 asks for that.
+The deadline is not journalled, so a failover in those seconds leaves the peer to the hold timer.
+
+**Wrong guesses.** To inherit the whole BFD session ([the patch](../../experiments/inherit-bfd.patch)). That caused [bug 1210](bug-1210-inherited-bfd-closes-a-returning-peer.md).

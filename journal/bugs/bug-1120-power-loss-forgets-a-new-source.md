@@ -11,3 +11,6 @@
 **The test.** The case `power_loss_forgets_a_new_source`.
 
 **The cost.** Up to ten saves a second while new sources come.
+
+**Why the rest is open.** The disks are the same whether or not a source came just before the loss of power. So either every restart waits for sources that no disk names, or no source's first route is advertised before a majority has saved its address.
+The first delays every prompt restart's End-of-RIB. The second lets a slow or full disk hold routes back, for a list that may be lost. Neither was built: the route at stake was under half a second old, and returns with its source.

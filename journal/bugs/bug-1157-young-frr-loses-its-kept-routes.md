@@ -1,14 +1,13 @@
-# Bug 1157: a young FRR loses its kept routes
+# Bug 1157: a young FRR lost its kept routes
 
 **Who found it.** A tester of this round's fixes.
 
-**How it showed.** Bug 928 shows within two minutes of FRR's start.
+**How it showed.** Bug 928 showed within two minutes of FRR's start.
 
-**The cause.** It seems to set Restart State for so long, and such peers do not wait after an outage in part.
+**The cause.** It sets Restart State for so long, and such peers did not wait after an outage in part.
 
-**The fix.** None. A router that has booted sends the same OPEN, and would use no route while it waited (bug 1151).
+**The fix.** They wait too. The exception had spared a rebooted router 150 s, and since the fix of bug 1153 that is 20 s.
 
-**The test.** The case `young_frr_loses_its_kept_routes`. Its first control, `preserve-fw-state`, stopped passing with the fix of bug 1151.
-That is no worse than 0.2.0: on both, such an FRR loses the route in this outage, and keeps it if the gateway itself is lost. The control is now an older FRR.
+**The test.** The case `young_frr_loses_its_kept_routes`, in both forms. Its first control, `preserve-fw-state`, had stopped passing with the fix of bug 1151, and is now the second form.
 
-**The cost.** None.
+**The cost.** A router that really restarts, and fell silent together with a source that stays away, gets End-of-RIB 20 s late.

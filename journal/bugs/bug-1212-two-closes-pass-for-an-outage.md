@@ -6,9 +6,8 @@
 
 **The cause.** To catch bug 928 in one direction, any close by a peer with BFD counted as 4.5 s of silence, and so did a Cease without a subcode.
 
-**The fix.** That guess is undone ([the patch](../../experiments/close-as-silence.patch)). A peer that is still heard counts only if it sends Hold Timer Expired or "BFD is down".
+**The fix.** That guess is undone ([the patch](../../experiments/close-as-silence.patch)). A peer that is still heard counts only if it sends Hold Timer Expired or "BFD is down", or has acknowledged nothing for its detection time ([bug 928](bug-928-outage-beyond-the-gateway-ends-kept-routes.md)).
 
-**The test.** `a_close_counts_as_silence_only_if_the_router_names_that_cause`, and the case `two_closes_pass_for_an_outage`.
+**The test.** `a_close_before_bfd_can_expire_counts_as_silence_only_if_the_router_names_that_cause`, and the case `two_closes_pass_for_an_outage`.
 
-**The cost.** Bug 928 is open again where only our packets are lost and the peers close without naming a cause, as BIRD does, before their BFD has said Down. `one_way_outage_ends_kept_routes.py` showed that in one run of four, and on 0.2.0 in its one run.
-Whether our FIN is acknowledged might tell the two apart. That was not tried.
+**The cost.** None.

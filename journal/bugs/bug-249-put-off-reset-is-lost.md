@@ -18,8 +18,7 @@ With the crash 1 ms after the reset, that happened in 9 of 11 rounds in which th
 So to signed probes a dead connection looks just like a peer that is out of reach, whose session must last its hold time (P8). Only the hold timer, or BFD with the peer, can end it.
 An unsigned ACK does draw a reset there, which echoes a number of our choice. But that reset is unsigned too. To heed it would let anybody on the path end a signed session, which the key is there to prevent (RFC 2385), so this was not built.
 
-Forged resets lead to the same end. A door checks no signature, and keeps three resets for each peer. Somebody who knows the ports, and sends more in the moment between a death and its takeover, displaces the real one
-(`FORGE=1 signed_reset_lost_in_takeover`, which is expected to fail). To check them at the door would not close that, as a flood in a peer's name can also have the real one policed.
+Forged resets led to the same end, as they displaced the real one among the three that a node keeps for replay. A node now keeps only resets that pass the signature and TTL checks (`FORGE=1 signed_reset_lost_in_takeover`). That costs the ingress node one MD5 for each reset of a known connection.
 
 **It is now a stated limit.** The argument was checked again. Two runs give the survivors the same authenticated packets, none: the peer has reset, or is out of reach. P8 needs the session kept in the second, so it is kept in the first.
-The reset was never taken in, so P2 and P3 do not speak of it. The argument covers a reset that died with its node. One that forged resets displace at a living node could be saved by checking signatures there, but a flood can still have it policed, so the limit names both.
+The reset was never taken in, so P2 and P3 do not speak of it. The argument covers a reset that died with its node. A flood in the peer's name can also still have it policed.
