@@ -187,13 +187,23 @@ fn statements(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// The text without those sections that are no TOML by themselves, as an open bracket hides all later headings.
-/// What stands before the first heading stays if it has the cluster's keys.
+/// What stands before the first heading stays if it has the cluster's keys. Of `[cluster]`, whose keys take one
+/// line each, the sound lines stay.
 fn sound_sections(text: &str) -> String {
     let mut sections = vec![String::new()];
     for line in text.split_inclusive('\n') {
         match sections.last_mut() {
             Some(last) if !line.trim_start().starts_with('[') => last.push_str(line),
             _ => sections.push(line.to_owned()),
+        }
+    }
+    for section in &mut sections {
+        let mut lines = section.split_inclusive('\n').peekable();
+        let heading = lines.peek().and_then(|it| DeTable::parse(it).ok());
+        if section.trim_start().starts_with('[')
+            && heading.is_some_and(|it| it.get_ref().contains_key("cluster"))
+        {
+            *section = lines.filter(|it| DeTable::parse(it).is_ok()).collect();
         }
     }
     let stays = |(at, section): &(usize, String)| {
@@ -284,5 +294,21 @@ fn a_mistake_hides_no_later_table() {
         std::fs::write(&file, [mistake, rest].concat()).unwrap();
         let read = OwnFile::read(file.path(), "a", usize::MAX);
         assert!(read.is_standalone == Some(true) && read.own.is_some());
+    }
+}
+
+/// Bug 1206.
+#[test]
+fn a_stray_line_under_cluster_hides_no_other() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (lines, expected) in [
+        ("standalone = true\nnode]]\nname = 'a'", Some(true)),
+        ("a = [1\nstandalone = true", Some(true)),
+        ("standalone = true or not", None),
+        ("standalone = true\n=======\nstandalone = false", None),
+    ] {
+        std::fs::write(&file, format!("[cluster]\n{lines}\n")).unwrap();
+        let read = OwnFile::read(file.path(), "a", usize::MAX);
+        assert_eq!(read.is_standalone, expected, "{lines}");
     }
 }
