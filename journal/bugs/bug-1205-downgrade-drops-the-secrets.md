@@ -6,7 +6,13 @@
 
 **The cause.** 0.2.0 saves the record without [its secrets](../secret-after-removal.md).
 
-**The fix.** None yet, so this is open. Move that node's `state` aside, as its message says. A record that says that it has lost its secrets could be forged
-too, and a format that 0.2.0 refuses would bar going back.
+**The fix.** On a disk, the newest 32 secrets also stand in the list of releases from the quarantine, which 0.2.0 carries on. Each is written as an IPv6 address, with
+a log index that no log reaches. Reading takes them out again, so no rule about secrets has changed.
 
-**The test.** The case `downgrade_makes_a_disk_cry_forgery`, which is expected to fail.
+**The test.** `the_secrets_outlast_a_release_that_saves_only_the_fields_before_them`, and the case `downgrade_makes_a_disk_cry_forgery`.
+
+**The cost.** Up to 1.2 KB on disk. 0.2.0 keeps 256 releases, so it drops the secrets if over 220 different peers are released while it runs. The node's `state` must
+then be moved aside, as its message says.
+
+**Wrong guesses.** A record that says that it has lost its secrets could be forged too. To believe a majority without the secret would weaken the fix of bug 106.
+A format that 0.2.0 refuses would bar going back.

@@ -12,7 +12,7 @@ const MOST_KEPT: usize = 256;
 
 /// The last release of each peer, with its generation and its entry, the oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Releases(Vec<(IpAddr, u64, LogIndex)>);
+pub struct Releases(pub(crate) Vec<(IpAddr, u64, LogIndex)>);
 
 impl Releases {
     pub(crate) fn note(&mut self, peer: IpAddr, generation: u64, index: LogIndex) {

@@ -71,14 +71,16 @@ impl Record {
     }
 
     fn read(body: &[u8], format: u64) -> postcard::Result<(Record, &[u8])> {
-        let ((identity, stamp, voters, version, settings, drained, has_removed, releases), rest) =
-            postcard::take_from_bytes(body)?;
+        let (
+            (identity, stamp, voters, version, settings, drained, has_removed, mut releases),
+            rest,
+        ) = postcard::take_from_bytes(body)?;
         let (duty, rest) = match format {
             FORMAT => (Duty::Speaking, rest),
             _ => postcard::take_from_bytes(rest)?,
         };
-        let (secrets, rest) =
-            postcard::take_from_bytes(rest).unwrap_or((Secrets::none_yet(stamp), rest));
+        let copies = Secrets::take_from(&mut releases, stamp);
+        let (secrets, rest) = postcard::take_from_bytes(rest).unwrap_or((copies, rest));
         Ok((
             Record {
                 identity,
@@ -222,7 +224,9 @@ impl DiskFile {
 
     /// The contents of the file.
     pub fn to_bytes(&self) -> Bytes {
-        let mut bytes = postcard::to_stdvec(&self.record).expect("a record is plain data");
+        let mut record = self.record.clone();
+        record.secrets.copy_into(&mut record.releases);
+        let mut bytes = postcard::to_stdvec(&record).expect("a record is plain data");
         // `Duty::Speaking` is one byte, and without it earlier releases can read the rest.
         let format = if self.record.duty == Duty::Speaking {
             let secrets = postcard::to_stdvec(&self.record.secrets).expect("they are plain data");
