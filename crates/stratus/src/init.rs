@@ -12,11 +12,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use config::{Config, Node};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, SanType,
+    KeyUsagePurpose, PublicKeyData, SanType,
+};
+use rustls::{
+    pki_types::{CertificateDer, pem::PemObject},
+    server::ParsedCertificate,
 };
 
 use crate::{
@@ -44,11 +48,12 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
         .nodes
         .iter()
         .map(|node| (node.name.as_str(), addresses(node)));
-    make_certificates(folder, nodes)?;
+    // They need no `ca.key`, which a node's own machine lacks.
     let tokens = [ADMIN_TOKEN, READER_TOKEN].map(|name| folder.join(name));
     for path in tokens.iter().filter(|path| !path.exists()) {
         create(path, &format!("{:032x}\n", rand::random::<u128>()), SECRET)?;
     }
+    make_certificates(folder, nodes)?;
     if config.cluster_id.is_none() {
         say(
             "The file has no cluster's id yet. To begin one, run `stratus cluster create` on one node.",
@@ -151,8 +156,15 @@ fn make_authority(folder: &Path) -> anyhow::Result<()> {
 fn load_authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     let load = || {
         let key = KeyPair::from_pem(&fs::read_to_string(folder.join("ca.key"))?)?;
-        let certificate = fs::read_to_string(folder.join("ca.pem"))?;
-        anyhow::Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
+        // While one authority replaces another, the file has both.
+        for certificate in CertificateDer::pem_file_iter(folder.join("ca.pem"))? {
+            let certificate = certificate?;
+            let public = ParsedCertificate::try_from(&certificate)?.subject_public_key_info();
+            if *public == key.subject_public_key_info() {
+                return Ok(Issuer::from_ca_cert_der(&certificate, key)?);
+            }
+        }
+        bail!("no certificate in ca.pem is that of ca.key")
     };
     load().with_context(|| {
         let folder = folder.display();
@@ -191,8 +203,6 @@ fn say(line: &str) {
 
 #[cfg(test)]
 mod tests {
-    use rustls::pki_types::{CertificateDer, pem::PemObject};
-
     use super::*;
 
     #[test]
@@ -242,5 +252,38 @@ mod tests {
         init(&path).unwrap();
         assert_eq!(fs::read(certs.join("n0.pem")).unwrap(), before);
         assert!(certs.join("n3.key").exists());
+    }
+
+    /// Bug 1007.
+    #[test]
+    fn a_certificate_is_issued_only_in_the_name_of_the_authority_whose_key_signs_it() {
+        let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [former, own] = [&old, &new].map(|it| {
+            make_authority(it.path()).unwrap();
+            fs::read_to_string(it.path().join("ca.pem")).unwrap()
+        });
+        let run = |authorities: &str| {
+            fs::write(new.path().join("ca.pem"), authorities).unwrap();
+            make_certificates(new.path(), [("a", Vec::new())].into_iter())
+        };
+        assert!(run(&former).is_err());
+        run(&(former + &own)).unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        (roots.add(CertificateDer::from_pem_slice(own.as_bytes()).unwrap())).unwrap();
+        let made = CertificateDer::from_pem_file(new.path().join("a.pem")).unwrap();
+        let issuer = &*roots.roots[0].subject;
+        assert!(made.windows(issuer.len()).any(|it| it == issuer));
+    }
+
+    /// Bug 1008.
+    #[test]
+    fn tokens_are_made_although_certificates_cannot_be() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, certs) = (folder.path().join("a.toml"), folder.path().join("certs"));
+        (0..2).for_each(|_| init(&path).unwrap());
+        for name in ["ca.key", "n1.key", "n1.pem", ADMIN_TOKEN] {
+            fs::remove_file(certs.join(name)).unwrap();
+        }
+        assert!(init(&path).is_err() && certs.join(ADMIN_TOKEN).exists());
     }
 }
