@@ -48,6 +48,10 @@ pub(crate) struct Created {
     pub(crate) readdressed: Vec<String>,
     /// It answers no peer until an upgrade, or `stratus upgrade force`.
     pub(crate) silent: bool,
+    /// The names under which the node's earlier `state` is kept.
+    pub(crate) kept: Vec<String>,
+    /// That could not be read, so it may have changes which the new cluster lacks.
+    pub(crate) damaged: bool,
 }
 
 pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
@@ -76,8 +80,9 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         order.node,
         nodes.join(", ")
     );
-    if let Some((old, _)) = disk.load_record()?
-        && first.would_lose(&old)
+    let old = disk.load_record()?.map(|it| it.0);
+    if let Some(old) = &old
+        && first.would_lose(old)
         && !order.discards_newer
     {
         let state = disk::state_in(&order.data_dir);
@@ -112,7 +117,10 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         )
     };
     disk.save_record(&first).with_context(failure)?;
+    let kept = disk.newly_kept.take();
     Ok(Created {
+        damaged: old.is_none() && !kept.is_empty(),
+        kept: kept.iter().map(|it| it.display().to_string()).collect(),
         id: id.to_string(),
         nodes,
         version: first.version(),
@@ -341,6 +349,22 @@ mod tests {
             order.file.metadata().unwrap().permissions().mode() & 0o777,
             0o640
         );
+    }
+
+    /// Bug 1011.
+    #[test]
+    fn the_earlier_state_is_named_and_so_is_its_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let order = order(folder.path(), [1; 3]);
+        assert!(create(&order).unwrap().kept.is_empty());
+        for lost_bytes in [0, 1] {
+            let state = disk::state_in(&order.data_dir);
+            let before = fs::read(&state).unwrap().split_off(lost_bytes);
+            fs::write(&state, &before).unwrap();
+            let created = create(&order).unwrap();
+            assert_eq!(fs::read(&created.kept[0]).unwrap(), before);
+            assert_eq!(created.damaged, lost_bytes > 0);
+        }
     }
 
     /// Bug 800.

@@ -51,6 +51,8 @@ fn text(
         version,
         readdressed,
         silent,
+        kept,
+        damaged,
     }: &Created,
     order: &Order,
 ) -> String {
@@ -64,6 +66,15 @@ fn text(
              one of them runs.\n"
         ),
     };
+    if !kept.is_empty() {
+        let damage = if *damaged {
+            "could not be read, and "
+        } else {
+            ""
+        };
+        let names = kept.join(" and ");
+        text += &format!("This node's earlier state {damage}is kept as {names}.\n");
+    }
     if *silent && order.from.is_some() {
         text += "The cluster is silent, and answers no peer. If no other cluster speaks, run `stratus \
                  upgrade force` once the nodes run.\n";
