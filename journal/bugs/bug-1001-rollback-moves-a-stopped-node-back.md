@@ -6,11 +6,10 @@
 
 **The cause.** The address at which a node was last heard was believed for ever.
 
-**The fix that was tried.** It counts only for a node in service.
+**The fix.** It counts only for a node in service. Any other node gets its earlier address back only if that accepts a connection.
 
-**The test.** `a_rollback_keeps_the_new_address_of_a_node_that_is_still_off`, and the case `rollback_moves_a_stopped_node_back`.
+**The test.** `a_rollback_keeps_the_new_address_of_a_node_that_is_still_off`, and the cases `rollback_moves_a_stopped_node_back` and `rollback_keeps_a_mistyped_address`.
 
-**The cost.** A mistyped address of a node that is off is not undone by a rollback, which says so.
+**The cost.** Up to 1.5 s for such a rollback. A mistyped address of a node that is off is not undone, and the rollback says so.
 
-**Undone, so the bug is open.** It kept the mistyped address of a running node (bug 1204). It is kept as [a patch](../../experiments/rollback-by-tenure.patch).
-To try the earlier address with a connection would tell the two cases apart.
+**Wrong guesses.** [To believe only nodes in service](../../experiments/rollback-by-tenure.patch) kept the mistyped address of a running node (bug 1204).

@@ -117,6 +117,26 @@ impl History {
         this
     }
 
+    /// The history of settings that are in force as `version`. A step of a hand-over raises that number, so
+    /// that changes on their way fail, and cannot write a history.
+    pub fn at(version: u64, text: &str) -> History {
+        let mut this = History::decode(text);
+        let made = match (&this.revision, this.time_s) {
+            (Some(revision), _) => revision.split('-').next().and_then(|it| it.parse().ok()),
+            (None, time_s) => time_s.is_none().then_some(1),
+        };
+        // The version before an unconfirmed one must stay the first of the earlier ones.
+        if let Some(made) = made.filter(|&it| it < version && this.confirm_within_s.is_none()) {
+            let last = this.current(made);
+            let drawn = last.revision.split_once('-');
+            this.revision = drawn.map(|(_, drawn)| format!("{version}-{drawn}"));
+            (this.id, this.time_s, this.by) = (last.history_id, None, None);
+            this.comment = "unchanged by a hand-over".to_owned();
+            this.earlier.push_front((last, String::new()));
+        }
+        this
+    }
+
     /// The text that the log and the disks hold.
     pub fn encode(mut self) -> String {
         let repeats = (0..).zip(&self.earlier).filter(|(_, it)| it.1.is_empty());
@@ -254,7 +274,7 @@ pub fn taken_over(
     entry: Entry,
 ) -> anyhow::Result<Settings> {
     use anyhow::Context;
-    let history = History::decode(&theirs.history);
+    let history = History::at(theirs.version, &theirs.history);
     let own_history = History::decode(&own.history);
     anyhow::ensure!(
         history

@@ -18,7 +18,7 @@ pub fn carry_on(
 ) -> anyhow::Result<(Settings, u64)> {
     let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
     let mut change = |old: &Config, new: &Config, comment: String, is_rollback: bool| {
-        let history = History::decode(&settings.history);
+        let history = History::at(version, &settings.history);
         let mut history = history.after(version, old.text(), entry(comment));
         history.note_nodes(old, new);
         history.is_rollback = is_rollback;

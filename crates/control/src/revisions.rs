@@ -46,7 +46,7 @@ pub struct Proposal {
     pub dry_run: bool,
     /// Refuse the change if the configuration has changed since this version. Default: 1.
     pub if_version: Option<u64>,
-    /// Likewise for a `revision`, which is exact. It takes the place of `if_version`.
+    /// Refuse the change unless this `revision` is in force. Beside `if_version`, it only tells which change had that number.
     pub if_revision: Option<String>,
     /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -68,6 +68,19 @@ pub struct Proposal {
     pub start_together: bool,
     /// For the history.
     pub comment: Option<String>,
+}
+
+impl Proposal {
+    /// Whether it is a compare-and-swap, which any later revision fails.
+    pub fn is_exact(&self) -> bool {
+        self.if_revision.is_some() && self.if_version.is_none()
+    }
+
+    /// Has it refused only if the configuration is no longer what it was at `revision`.
+    pub fn rely_on(&mut self, revision: String) {
+        let version = revision.split('-').next().and_then(|it| it.parse().ok());
+        (self.if_version, self.if_revision) = (version.or(Some(0)), Some(revision));
+    }
 }
 
 /// Which change is confirmed.
@@ -143,7 +156,7 @@ impl Running {
         Ok(Running {
             version,
             config: Config::shared(&settings.text)?,
-            history: History::decode(&settings.history),
+            history: History::at(version, &settings.history),
             settings,
             first_seen: now,
         })
@@ -204,17 +217,20 @@ impl Running {
         found.map(|it| it.version)
     }
 
-    /// What has changed since `seen`, the newest first. A confirmation changes nothing, nor does a
-    /// change that was rolled back, unless `source` is "the last change", which it has then become.
-    fn changes_since(&self, seen: Option<u64>, source: &Source) -> Vec<Revision> {
+    /// What has changed since `seen`, the newest first. Unless `asked` is exact, a confirmation changes nothing,
+    /// nor does a change that was rolled back, but for a rollback of "the last change", which it has then become.
+    fn changes_since(&self, seen: Option<u64>, asked: &Proposal) -> Vec<Revision> {
         let all = self.history.revisions(self.version);
         let Some(seen) = seen else {
             return all;
         };
         let now = self.config.text();
         let is_as_now = |version| self.history.text(version, now) == Some(now);
-        let is_relative = matches!(source, Source::Version(None));
-        if is_as_now(seen) && (!is_relative || (seen..self.version).all(is_as_now)) {
+        let is_relative = matches!(asked.source, Source::Version(None));
+        if !asked.is_exact()
+            && is_as_now(seen)
+            && (!is_relative || (seen..self.version).all(is_as_now))
+        {
             return Vec::new();
         }
         Vec::from_iter(all.into_iter().take_while(|later| later.version != seen))
@@ -235,14 +251,13 @@ impl Running {
     pub fn overwritten_by(&self, asked: &Proposal) -> Vec<Revision> {
         let seen = asked.if_version.unwrap_or(FIRST_VERSION);
         let seen = self.seen(asked.if_revision.as_deref(), seen, asked.if_time_s);
-        let mut unseen = self.changes_since(seen, &asked.source);
+        let mut unseen = self.changes_since(seen, asked);
         unseen.retain(|_| !asked.force);
         unseen
     }
 
-    /// Checks a proposal that leads to `new`, and says what kind of change it is.
-    pub fn terms(&self, asked: &Proposal, new: &Config) -> Result<Terms, Refused> {
-        let from_file = matches!(asked.source, Source::Text(_));
+    /// Refuses a proposal that has [such changes](Self::overwritten_by).
+    pub fn require_seen(&self, asked: &Proposal) -> Result<(), Refused> {
         if let Some(Revision {
             version, comment, ..
         }) = self.overwritten_by(asked).first()
@@ -258,6 +273,13 @@ impl Running {
              revision that you have seen with --if-revision"
             )));
         }
+        Ok(())
+    }
+
+    /// Checks a proposal that leads to `new`, and says what kind of change it is.
+    pub fn terms(&self, asked: &Proposal, new: &Config) -> Result<Terms, Refused> {
+        let from_file = matches!(asked.source, Source::Text(_));
+        self.require_seen(asked)?;
         if from_file || asked.confirm_within_s.is_some() {
             self.require_confirmed()?;
         }

@@ -104,3 +104,33 @@ fn a_rollback_does_not_undo_the_one_that_the_timer_made() {
     assert_eq!(refusal(running.earlier(None)), ALREADY_UNDONE);
     assert_eq!(running.earlier(Some(2)).unwrap().0, 2);
 }
+
+/// Bug 1000.
+#[test]
+fn a_named_revision_must_be_the_one_in_force() {
+    let second = unconfirmed();
+    let revision = second.history.current(2).revision;
+    let confirmed = commit(&second, second.config.text(), USUAL);
+    let applies = |options| apply(&confirmed, &file(3), options).is_ok();
+    assert!(!applies(json!({ "if_revision": revision })));
+    assert!(applies(json!({ "if_revision": revision, "if_version": 2 })));
+}
+
+/// Bug 1010.
+#[test]
+fn a_version_that_a_hand_over_has_used_up_renumbers_no_other() {
+    let second = commit(&first(3), &with_policy("a"), USUAL);
+    for (before, expected) in [(first(3), &[2, 1][..]), (second, &[3, 2, 1])] {
+        let released = Running::new(expected[0], before.settings, before.first_seen).unwrap();
+        let all = released.history.revisions(released.version);
+        assert_eq!(Vec::from_iter(all.iter().map(|it| it.version)), expected);
+        assert_eq!(
+            all[1].revision,
+            before.history.current(before.version).revision
+        );
+        assert_eq!(
+            released.text(before.version).unwrap().0,
+            before.config.text()
+        );
+    }
+}

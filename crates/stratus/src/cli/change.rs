@@ -30,7 +30,9 @@ pub(super) async fn propose_file(
         match noted.trim().parse() {
             Ok(version) => proposal.if_version = Some(version),
             Err(_) => {
-                proposal.if_revision = noted.lines().next().map(|it| it.trim().replace(' ', "-"))
+                if let Some(line) = noted.lines().next() {
+                    proposal.rely_on(line.trim().replace(' ', "-"));
+                }
             }
         }
     }
@@ -61,7 +63,10 @@ pub(super) async fn roll_back(
         // It shows all that would be undone.
         proposal.force = true;
     } else if proposal.if_version.is_none() && proposal.if_revision.is_none() {
-        proposal.if_revision = seen.for_rollback(version, &history);
+        match seen.for_rollback(version, &history) {
+            Some(listed) if !seen.has_dry_run(version, &history) => proposal.rely_on(listed),
+            shown => proposal.if_revision = shown,
+        }
     }
     let outcome = send(api, &mut proposal, no_wait).await?;
     if proposal.dry_run {
@@ -121,7 +126,7 @@ fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
     Proposal {
         source,
         dry_run,
-        if_version: options.if_version,
+        if_version: options.if_version.filter(|_| options.if_revision.is_none()),
         if_revision: options.if_revision,
         if_time_s: None,
         force: options.force,

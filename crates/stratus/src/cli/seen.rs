@@ -53,6 +53,10 @@ impl Seen {
         (self.paths(&dry_run(target, history))).for_each(|it| _ = std::fs::remove_file(it));
     }
 
+    pub(super) fn has_dry_run(&self, target: Option<u64>, history: &[Revision]) -> bool {
+        self.read(&dry_run(target, history)).is_some()
+    }
+
     /// The revision up to which all has been seen that a rollback to `target` would undo.
     ///
     /// After a dry run it is the one that this showed, as several operators may share an account.

@@ -20,11 +20,12 @@ use axum::extract::{Query, State};
 use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
-use control::addresses::kept_by_rollback;
+use control::addresses::{Listening, kept_by_rollback};
 use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join_all};
+use tokio::{net::TcpStream, time::timeout};
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
@@ -34,6 +35,9 @@ use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
 use super::{Api, Failure, Reply, View, audit, lock, now};
 use crate::clock::history_entry;
 use crate::handle::STATUS_POLL;
+
+/// Enough for one lost SYN.
+const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Api {
     pub(super) fn running(&self, map: &Map) -> Result<Arc<Running>, Failure> {
@@ -113,13 +117,38 @@ impl Api {
         in_force: &Config,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
-        let kept = kept_by_rollback(in_force, &earlier, &lock(&self.handle.listening));
+        let listening = self.listening(in_force, &earlier).await?;
+        let kept = kept_by_rollback(in_force, &earlier, &listening);
         let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
         if kept.is_empty() {
             return Ok((earlier, names));
         }
         let edit = move || earlier.with_addresses(&kept).map(Config::share);
         Ok((aside(edit).await??, names))
+    }
+
+    /// Where the nodes listen that have moved since `earlier`. One that is out of service may have left the
+    /// address at which it was last heard, or be out just because of a mistyped one, so its earlier address is tried.
+    async fn listening(&self, in_force: &Config, earlier: &Config) -> Result<Listening, Failure> {
+        let map = self.view().await?.map;
+        let find = async |node: &config::Node| {
+            in_force
+                .node(&node.name)
+                .filter(|it| it.address != node.address)?;
+            let address = match map.tenure(NodeId::of(&node.name)) {
+                Some(_) => *lock(&self.handle.listening).get(&node.name)?,
+                None => {
+                    let call = timeout(CALL_TIMEOUT, TcpStream::connect(node.address));
+                    call.await.ok()?.ok().and(Some(node.address))?
+                }
+            };
+            Some((node.name.clone(), address))
+        };
+        let mut all = Vec::new();
+        for node in &earlier.nodes {
+            all.push(find(node));
+        }
+        Ok(join_all(all).await.into_iter().flatten().collect())
     }
 
     async fn undo(&self, unconfirmed: &Running) -> Reply<Outcome> {
@@ -209,6 +238,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
     if from_file && new.text() == old.config.text() {
+        if asked.is_exact() && !asked.dry_run {
+            old.require_seen(&asked)?;
+        }
         return match asked.dry_run {
             true => Ok(outcome(&old, Diff::default(), false)),
             false => api.keep(&old).await,

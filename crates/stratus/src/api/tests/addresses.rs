@@ -54,3 +54,17 @@ async fn addresses_on_which_no_node_listens_degrade_the_cluster_until_they_are_r
     );
     assert_eq!(health(&mut bench).await, (false, 1, 0));
 }
+
+/// Bug 1001. Nothing listens on port 1.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_keeps_the_new_address_of_a_node_that_is_still_off() {
+    let mut bench = Bench::running(3).await;
+    (bench.api(0).handle).note_address("n2", ([127, 0, 0, 2], 1).into());
+    bench.kill(2);
+    bench.run(3).await;
+    for address in ["127.0.0.2:1", "127.0.0.2:2"] {
+        let text = file(3).replace("10.0.0.2:7179", address);
+        _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    }
+    assert_eq!(roll_back(&mut bench, 2, false).await.kept_addresses, ["n2"]);
+}
