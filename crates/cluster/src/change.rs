@@ -85,6 +85,13 @@ pub enum Refusal {
          the quarantine if most of them restart; look for full disks"
     )]
     ReleaseNotSaved,
+    /// The change was not made, since these nodes, a minority, have yet to save a new cluster's first record.
+    #[error(
+        "nothing was changed, because a new cluster takes no change until every node has saved its \
+         configuration, and {0} has not; start that node, free or repair its disk, or create the \
+         cluster again without it"
+    )]
+    FirstNotSaved(String),
 }
 
 /// Matches a [`Change`] with its [`Output::Done`](crate::Output::Done).

@@ -508,3 +508,16 @@ fn disks_form_a_cluster_only_if_some_file_has_its_id() {
     world.start(2);
     world.settle();
 }
+
+/// Bug 1002.
+#[test]
+fn a_new_cluster_names_the_one_disk_that_holds_its_changes_up() {
+    let mut world = World::new(5, 1);
+    world.machines[4].disk_full = true;
+    (0..5).for_each(|node| world.start(node));
+    world.settle();
+    let refusal = Refusal::FirstNotSaved("n4".into());
+    assert_eq!(world.change(0, Change::CheckDisks), Err(refusal));
+    world.machines[4].disk_full = false;
+    world.change(0, Change::CheckDisks).unwrap();
+}

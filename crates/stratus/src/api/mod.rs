@@ -306,6 +306,7 @@ impl From<Refusal> for Failure {
             Refusal::NotSaved
             | Refusal::DrainNotSaved
             | Refusal::ReleaseNotSaved
+            | Refusal::FirstNotSaved(_)
             | Refusal::CannotSave => StatusCode::INSUFFICIENT_STORAGE,
             Refusal::UnknownNode => StatusCode::NOT_FOUND,
             Refusal::Conflict { .. } | Refusal::Unsafe(_) => StatusCode::CONFLICT,
