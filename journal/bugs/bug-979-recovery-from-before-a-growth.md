@@ -15,7 +15,11 @@ node, which then says that it has saved a newer configuration.
 case `recovery_from_before_a_growth_loses_changes`.
 
 **The cost.** What is left: without `--with`, a survivor that starts over 2 s after the others finds the cluster serving. A cluster of one still tells it that
-it has more, and a larger one refuses its call. Its disk keeps the change. Nothing but the operator can know of a machine that is off.
+it has more, and a larger one refuses its call. Its disk keeps the change. Its status then says that its disk may be the newer one, and to repeat the recovery there.
+
+**Why the rest stays open.** Take two histories. In one, n1 and n2 are lost, and n0 is all that is left. In the other, they have first added n3, which is off.
+n0's disk, its file, the command's words and all that the network says are the same in both, and n0 must serve in the first. Only the operator can tell
+them apart, so the one full fix is to require `--with` whenever `--without` names a majority. That would refuse the command in the runbook of 0.2.0.
 
 **Wrong guesses.** To have a serving cluster stop when it hears such a survivor. A machine that is started weeks later, just before it is added, would then end
 every session.

@@ -6,15 +6,14 @@
 
 **The cause.** A shadow checked only its carrier and its gateway, and IP source guard passes ARP.
 
-**The fix that was tried.** Before the pause, the new nodes send each other small packets from the service addresses, and a frame without IP. The hand-over waits, and is then
-refused, if only the frame arrives.
+**The fix.** As the last step before the first pause, the new nodes send each other small packets from the service addresses, and a frame without IP.
+The hand-over is refused if only the frame arrives. `upgrade check` sends nothing. `--no-probes` is for a filter that drops the probes and passes BGP.
 
-**The test.** The case `hand_over_to_a_dead_data_path`.
+**The test.** The case `hand_over_to_a_dead_data_path`. The cases' record of who speaks now leaves these probes out.
 
-**The cost.** About 0.1 s before the pause. What is left: this finds no filter on the router, and nothing under `routed` steering, for a single node or between
-isolated ports. A probe through the router comes back to the old cluster, which would have to report it.
+**The cost.** About 0.1 s before the pause, and 1.5 s between isolated ports. A fabric that learns addresses from data packets may send to a new node until the old
+cluster next sends or announces; no such fabric was tried. What is left: this finds no filter on the router, and nothing under `routed` steering, for a single
+node or between isolated ports. A probe through the router comes back to the old cluster, and 0.2.0 cannot report it.
 
-**Wrong guesses.** To hand the sessions back if no peer acknowledges. That takes a whole copy of the routes, which can outlast a hold time.
-
-**Undone, so the bug is open.** It barred sound hand-overs (bugs 1202 and 1203). Both were mended in [the patch](../../experiments/shadow-probes.patch), but a
-fabric that learns addresses from data packets might move the service address to a shadow, even in `upgrade check`. That was not tried.
+**Wrong guesses.** To hand the sessions back if no peer acknowledges: that takes a whole copy of the routes, which can outlast a hold time.
+[A first version](../../experiments/shadow-probes.patch) barred sound hand-overs (bugs 1202 and 1203), and probed at every retry, also in `upgrade check`.

@@ -4,14 +4,16 @@
 
 **How it showed.** No command refused, and all sessions ended when the new cluster started.
 
-**The cause.** `cluster create` did not look for another speaker.
+**The cause.** Nothing looked for another speaker.
 
 **The fix.** Unless the new cluster is silent, `create` and `recover` listen for half a second on the node's interface, and refuse if one of its ingress
-addresses is being announced.
+addresses is being announced. The command may lack the right or the interface for that, and the other cluster may be down just then. So the node on which the
+cluster was created also looks, until the cluster first forms, and is no founder meanwhile. Under `routed` steering it pings the service addresses.
 
-**The test.** The case `forgotten_shadow_breaks_the_sessions`.
+**The test.** The cases `forgotten_shadow_breaks_the_sessions` and `forgotten_shadow_is_noticed_at_the_start`.
 
-**The cost.** Half a second. What is left: nothing is announced on the segment under `routed` steering, nor by a cluster that is down just then. The command
-cannot listen without CAP_NET_RAW or the interface, and then goes ahead, as data folders are also prepared on other machines.
+**The cost.** Half a second for the command, and up to as much for each address at the first start. What is left: a routed fabric that filters pings, and another
+cluster that is down when the new one forms. That looks just like the loss after which a cluster is restored.
 
 **Wrong guesses.** To ask by ARP. A router with proxy ARP would then bar every recovery, and a node does not hear questions from its own interface.
+To have the node exit: after a failed first save, it would take its own cluster for another.

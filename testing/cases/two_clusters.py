@@ -70,6 +70,9 @@ def capture(path):
             continue
         if not re.fullmatch(r"[nm]\d-eth1", port):
             continue
+        # Just before the pause, the new nodes try source guard on each other, with probes for addresses that no host has.
+        if protocol == 17 and to in (socket.inet_aton("192.0.0.8"), socket.inet_pton(socket.AF_INET6, "100::1")):
+            continue
         if speaker != port[0]:
             speaker = port[0]
             note("speaker", port, protocol)

@@ -59,7 +59,7 @@ pub enum DutyStep {
     Resume(u32),
     /// The commit.
     Release(u32),
-    /// Has a release saved again. Only its success shows that no loss of power can undo that.
+    /// Waits until a release is saved. Only its success shows that no loss of power can undo that.
     Confirm,
     /// Frees the sessions that were released.
     Forget,

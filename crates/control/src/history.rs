@@ -272,6 +272,7 @@ pub fn taken_over(
     version: u64,
     theirs: &handover::Configuration,
     entry: Entry,
+    by: String,
 ) -> anyhow::Result<Settings> {
     use anyhow::Context;
     let history = History::at(theirs.version, &theirs.history);
@@ -292,7 +293,7 @@ pub fn taken_over(
         .context("it cannot read the configuration in force")?;
     let revision = entry.revision(version + 1);
     let mut history = history.after_repeat(theirs.version, entry);
-    history.revision = Some(revision);
+    (history.revision, history.by) = (Some(revision), Some(by));
     (history.former, history.has_all_former) = (own_history.former, own_history.has_all_former);
     for (_, text) in history.earlier.iter_mut().filter(|it| !it.1.is_empty()) {
         *text = with_our_nodes(text)?;
@@ -306,6 +307,15 @@ pub fn taken_over(
 /// The revision of the first version, and of those that 0.1.0 made. That release's notes have the same two numbers.
 fn undrawn_revision(version: u64, time_s: Option<u64>) -> String {
     time_s.map_or(version.to_string(), |it| format!("{version}-{it}"))
+}
+
+/// What tells the history of these settings from another cluster's. It outlasts a restore.
+pub fn history_id(settings: &Settings) -> Option<u32> {
+    #[derive(Deserialize)]
+    struct Part {
+        id: Option<u32>,
+    }
+    serde_json::from_str::<Part>(&settings.history).ok()?.id
 }
 
 /// The names and addresses of the nodes that were removed before these settings.
@@ -370,11 +380,11 @@ mod tests {
             text: crate::file(3),
             ..Default::default()
         };
-        assert!(taken_over(&own, 1, &theirs, Entry::at(0)).is_ok());
+        assert!(taken_over(&own, 1, &theirs, Entry::at(0), String::new()).is_ok());
         let mut history = History::decode("");
         history.confirm_within_s = Some(60);
         own.history = history.encode();
-        assert!(taken_over(&own, 1, &theirs, Entry::at(0)).is_err());
+        assert!(taken_over(&own, 1, &theirs, Entry::at(0), String::new()).is_err());
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod create;
 mod disk;
 mod doctor;
 mod filter;
+mod first_start;
 mod handle;
 mod heap;
 mod init;

@@ -34,6 +34,7 @@ pub(super) fn why(local: &Local) -> Option<String> {
         });
     }
     let refusing = names(&|it| hello(it).is_some_and(|it| it.hold == Some(Hold::HasNewer)));
+    let held = names(&|it| hello(it).is_some_and(|it| it.hold.is_some()));
     let newer = names(&|it| hello(it).is_some_and(|it| it.known > known.stamp));
     let lack = bootstrap::check(known.stamp, voters, |node| survey.answer(node));
     Some(match (survey.hold, lack) {
@@ -54,6 +55,7 @@ pub(super) fn why(local: &Local) -> Option<String> {
              folder of whichever node has the wrong configuration"
         ),
         _ if hears_a_leader => "is joining the cluster".into(),
+        _ if local.obstacle.is_some() => local.obstacle.clone()?,
         (Some(Hold::Superseded), _) => {
             "has been removed, or its name has moved to another address, say the members of its \
              cluster; see `stratus node add`, or stop it and empty its data folder"
@@ -64,7 +66,9 @@ pub(super) fn why(local: &Local) -> Option<String> {
              other nodes with that `id`, or see `stratus node add` if this one is new; if every \
              disk is lost, restore a backup with `stratus cluster create --from`{}",
             (local.disk.other_cluster()).map_or(String::new(), |it| format!(
-                ". Its disk is that of cluster {it}, so first check the `id` in its file"
+                ". Its disk is that of cluster {it}, so first check the `id` in its file; if a \
+                 recovery did not list this node, its disk may be the newer one, so stop all nodes, and \
+                 repeat that command here"
             ))
         ),
         _ if !refusing.is_empty() => format!(
@@ -90,6 +94,9 @@ pub(super) fn why(local: &Local) -> Option<String> {
             "waits, as no file of {heard} can be read, and a restore may have replaced cluster \
              {cluster}; install the file, with the present `id`, and restart the node"
         ),
+        (_, Ok(())) if known.stamp.is_first() && !held.is_empty() => {
+            format!("is forming the cluster, and waits for {held}; if that lasts, ask there why")
+        }
         (_, Ok(())) => "is forming the cluster".into(),
     })
 }

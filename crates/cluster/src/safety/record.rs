@@ -268,6 +268,11 @@ impl DiskFile {
         self.record.identity.cluster
     }
 
+    /// Whether it is as the command has created it, and no generation has built on it.
+    pub fn is_unused(&self) -> bool {
+        self.record.stamp == Stamp::CREATED
+    }
+
     /// Whether its cluster answers peers, unlike a shadow or one that has handed its sessions over.
     pub fn speaks(&self) -> bool {
         self.record.duty.speaks()

@@ -7,6 +7,14 @@ use super::{Deciding, Running};
 use crate::{upgrade, view};
 
 impl Deciding {
+    /// The unread output that the node can take on and close no peer, with an eighth to spare for further changes.
+    pub(crate) fn room_for_backlogs(&self) -> Option<usize> {
+        let Running { view, memory, .. } = self.running.as_ref()?;
+        let room_bytes = view.budget.routes_bytes;
+        let free_bytes = room_bytes.saturating_sub(memory.held_bytes());
+        Some(crate::budget::output_bytes(room_bytes, free_bytes, 0) / 8 * 7)
+    }
+
     pub(crate) fn shards_mut(&mut self) -> Option<&mut Shards> {
         Some(&mut self.running.as_mut()?.decider.shards)
     }

@@ -127,6 +127,12 @@ impl Worker {
         deciding.touch().deferral().adopt_outages(all)
     }
 
+    /// On the same: how many bytes the sessions that it is given may have yet to read.
+    pub fn room_for_backlogs(&self) -> Result<usize> {
+        let room = (self.deciding.as_ref()).and_then(|it| it.stage.room_for_backlogs());
+        room.ok_or_else(|| failed(NO_CLUSTER))
+    }
+
     /// On the same: gives paths the ids that they have in the other cluster.
     pub fn renumber(
         &mut self,

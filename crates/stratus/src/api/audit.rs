@@ -5,11 +5,9 @@
 //! trail on its disk. Nothing waits for that: an operator must be able to act with a full disk.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::IpAddr;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use axum::Json;
@@ -21,15 +19,13 @@ use futures_util::future::join_all;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
-use tracing::{info, warn};
+use tracing::info;
 
 use super::questions::{DEAD_NODE_TIMEOUT, Question};
 use super::{Api, lock, unix_time};
 
 /// The header in which a caller may name the person that it acts for.
 pub(crate) const AUTHOR: &str = "stratus-author";
-const FILE: &str = "audit.json";
 const KEPT_ACTIONS: usize = 2000;
 const LONGEST_TEXT: usize = 200;
 
@@ -44,7 +40,7 @@ pub(crate) struct Action {
     pub(crate) time_ms: u64,
     /// Tells actions of one millisecond apart.
     pub(crate) id: u32,
-    /// The account on the node's machine, or "admin.token at ADDRESS". A name after "for" is the caller's own claim.
+    /// The account on the node's machine, or a token or key, as in "admin.token at ADDRESS". A name after "for" is the caller's own claim.
     pub(crate) by: String,
     /// The node that was asked.
     pub(crate) node: String,
@@ -104,7 +100,11 @@ impl InHand {
         api.trail.add(vec![entry.clone()]);
         tokio::spawn(async move {
             let tell = |node| api.try_to_ask::<bool>(node, Question::Acted(vec![entry.clone()]));
-            join_all(all_nodes(&api).await.into_iter().map(tell)).await;
+            let nodes = all_nodes(&api).await;
+            let answers = join_all(nodes.clone().into_iter().map(tell)).await;
+            for (node, _) in nodes.iter().zip(answers).filter(|it| it.1.is_none()) {
+                lock(&api.trail.informed).remove(node);
+            }
         });
     }
 }
@@ -230,12 +230,33 @@ fn tidy(text: &str) -> String {
 
 /// The newest actions, by time.
 #[derive(Default)]
-pub(super) struct Trail {
+pub(crate) struct Trail {
     actions: Mutex<BTreeMap<(u64, u32), Action>>,
-    has_changed: Notify,
+    pub(super) has_changed: Notify,
+    /// The nodes that have been told all which this one has noted, or read from its disk.
+    informed: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Trail {
+    /// Records what this `node` has done for a caller that does not use the API.
+    pub(crate) fn note(&self, node: &str, [by, action, outcome]: [&str; 3]) {
+        info!(by, "audit: {action}: {outcome}");
+        self.add_own(vec![Action {
+            time_ms: unix_time().as_millis() as u64,
+            id: rand::random(),
+            by: tidy(by),
+            node: node.to_owned(),
+            action: tidy(action),
+            outcome: Some(tidy(outcome)),
+        }]);
+    }
+
+    /// Adds actions that the other nodes may lack.
+    pub(super) fn add_own(&self, more: Vec<Action>) {
+        self.add(more);
+        lock(&self.informed).clear();
+    }
+
     /// Returns whether any of them was news.
     pub(super) fn add(&self, more: Vec<Action>) -> bool {
         let (mut actions, mut is_news) = (lock(&self.actions), false);
@@ -287,49 +308,28 @@ async fn all_nodes(api: &Api) -> Vec<NodeId> {
     nodes.map(|it| NodeId::of(&it.name)).collect()
 }
 
-/// Reads the trail from the data folder, and keeps it there.
-pub(super) async fn keep_on_disk(api: Api, data_dir: PathBuf) {
-    let (folder, returning) = (data_dir.clone(), api.clone());
-    api.trail.add(
-        spawn_blocking(move || load(&folder))
-            .await
-            .unwrap_or_default(),
-    );
-    tokio::spawn(async move {
-        while returning.glance().await.is_none_or(|it| !it.status.ready) {
-            tokio::time::sleep(DEAD_NODE_TIMEOUT).await;
-        }
-        catch_up(&returning).await;
-    });
+/// Tells each node that has missed something, once it is in service again.
+pub(super) async fn spread(api: Api) {
+    let (mut has_caught_up, trail) = (false, &api.trail);
     loop {
-        api.trail.has_changed.notified().await;
-        let (folder, actions) = (data_dir.clone(), api.trail.all());
-        if let Ok(Err(error)) = spawn_blocking(move || save(&folder, &actions)).await {
-            warn!(%error, "cannot save the audit trail; other nodes have it too");
+        tokio::time::sleep(DEAD_NODE_TIMEOUT).await;
+        let Some(view) = api.glance().await.filter(|it| it.status.ready) else {
+            continue;
+        };
+        if !std::mem::replace(&mut has_caught_up, true) {
+            catch_up(&api).await;
+        }
+        for node in view.map.in_service() {
+            if lock(&trail.informed).insert(node)
+                && (api
+                    .try_to_ask::<bool>(node, Question::Acted(trail.all()))
+                    .await)
+                    .is_none()
+            {
+                lock(&trail.informed).remove(&node);
+            }
         }
     }
-}
-
-fn load(folder: &Path) -> Vec<Action> {
-    let (path, aside) = (folder.join(FILE), folder.join("audit.damaged"));
-    let read = fs::read(&path).and_then(|it| Ok(serde_json::from_slice(&it)?));
-    read.unwrap_or_else(|error| {
-        if fs::rename(&path, &aside).is_ok() {
-            warn!(%error, "cannot read the audit trail, which is now {}", aside.display());
-        }
-        Vec::new()
-    })
-}
-
-fn save(folder: &Path, actions: &[Action]) -> std::io::Result<()> {
-    let (fresh, path) = (folder.join("audit.new"), folder.join(FILE));
-    let mode = PermissionsExt::from_mode(0o600);
-    crate::disk::replace(
-        [&fresh, &path],
-        &serde_json::to_vec(actions)?,
-        &folder.metadata()?,
-        mode,
-    )
 }
 
 #[cfg(test)]

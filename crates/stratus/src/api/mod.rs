@@ -5,6 +5,7 @@
 //! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
 mod audit;
+mod audit_file;
 #[cfg(test)]
 mod bench;
 mod bmp;
@@ -32,7 +33,7 @@ use axum::response::{IntoResponse, Response};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-pub(crate) use audit::{AUTHOR, Action};
+pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::LONGEST_CHANGE;
 pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
@@ -93,11 +94,14 @@ impl View {
 pub(crate) async fn serve(
     server: Server,
     handle: Handle,
-    questions: mpsc::Receiver<Question>,
+    (questions, trail): (mpsc::Receiver<Question>, Arc<Trail>),
     file: &Path,
     data_dir: &Path,
 ) -> anyhow::Result<()> {
-    let api = Api::new(handle, file, data_dir);
+    let api = Api {
+        trail,
+        ..Api::new(handle, file, data_dir)
+    };
     tokio::spawn(configuration::identity::follow_standalone(api.clone()));
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));
@@ -105,7 +109,8 @@ pub(crate) async fn serve(
     tokio::spawn(events::spread(api.clone()));
     tokio::spawn(peers::lags::learn_on_return(api.clone()));
     tokio::spawn(configuration::roll_back_when_due(api.clone()));
-    tokio::spawn(audit::keep_on_disk(api.clone(), data_dir.into()));
+    tokio::spawn(audit_file::keep_on_disk(api.clone()));
+    tokio::spawn(audit::spread(api.clone()));
     bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
     server

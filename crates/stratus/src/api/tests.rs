@@ -2,6 +2,7 @@
 
 mod addresses;
 mod answers;
+mod auditing;
 mod current;
 mod disks;
 mod identity;

@@ -21,6 +21,9 @@ pub(super) enum Upgrade {
         /// Call a pause off after this time, or after a third of the shortest hold time
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "2s")]
         max_pause: Duration,
+        /// Do not test whether the new nodes' ports pass packets from the service addresses
+        #[arg(long)]
+        no_probes: bool,
     },
     /// Let a silent cluster speak, with no sessions, when the other is gone for good
     Force {
@@ -57,13 +60,14 @@ pub(super) struct Clusters {
 
 pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<()> {
     const DAY: Duration = Duration::from_secs(86_400);
-    let (it, is_check, allowed, longest_pause) = match what {
-        Upgrade::Check(clusters) => (clusters, true, 0, Duration::ZERO),
+    let (it, is_check, allowed, longest_pause, probes) = match what {
+        Upgrade::Check(clusters) => (clusters, true, 0, Duration::ZERO, false),
         Upgrade::Run {
             clusters,
             allow_differences,
             max_pause,
-        } => (clusters, false, allow_differences, max_pause),
+            no_probes,
+        } => (clusters, false, allow_differences, max_pause, !no_probes),
         Upgrade::Force { to, node, force } => {
             anyhow::ensure!(
                 force,
@@ -81,6 +85,7 @@ pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<(
         old: (it.from, it.from_node.unwrap_or(it.node.clone())),
         new: (it.to, it.node),
         is_check,
+        probes,
         allowed_differences: allowed as usize,
         longest_pause: longest_pause.min(DAY),
         timeout: it.timeout.min(DAY),

@@ -98,8 +98,13 @@ impl Segment {
 
     /// For each of the others: whether its packets have come, in each IP version, and then its bundle.
     pub(crate) fn exchange(&mut self, exchange: &Exchange) -> Vec<Vec<bool>> {
+        self.exchange_of(exchange, self.mtu())
+    }
+
+    /// The same with packets of `mtu` bytes.
+    pub(crate) fn exchange_of(&mut self, exchange: &Exchange, mtu: u16) -> Vec<Vec<bool>> {
         self.tester.mark = exchange.mark;
-        let (tester, mtu) = (self.tester, self.mtu());
+        let tester = self.tester;
         let for_one = |&to: &Mac| {
             let packets = exchange
                 .packets

@@ -41,7 +41,8 @@ impl State {
             DutyStep::Forget | DutyStep::Abandon => self.drop_sessions(map, index),
             _ => {}
         }
-        if step.is_saved() {
+        // Peers wait for a confirmation, and the release has a stamp already.
+        if step.is_saved() && step != DutyStep::Confirm {
             self.stamp = self.stamp.edited();
         }
         Ok(())

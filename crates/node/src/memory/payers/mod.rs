@@ -160,12 +160,12 @@ impl Payers {
         let staying_bytes = oversized_bytes.min(free_bytes / 2);
         let oversized = census.largest(oversized, oversized_bytes - staying_bytes);
         let mut named = Vec::from_iter(oversized.map(|peer| (peer, Excess::OversizedAttributes)));
-        let unread_bytes = census.output_bytes.saturating_sub(census.room_bytes / 8);
-        let left_bytes = free_bytes.saturating_sub(census.room_bytes / 8);
-        let allowed_bytes = (left_bytes / 2).min(left_bytes.saturating_sub(staying_bytes));
+        let allowed_bytes =
+            crate::budget::output_bytes(census.room_bytes, free_bytes, staying_bytes);
         // Many that keep up, or have only just stopped, can hold as much between them.
         let is_their_doing = census.slow_output_bytes >= census.output_bytes / 8;
-        let wanted_bytes = usize::from(is_their_doing) * unread_bytes.saturating_sub(allowed_bytes);
+        let wanted_bytes =
+            usize::from(is_their_doing) * census.output_bytes.saturating_sub(allowed_bytes);
         // The least of them wait for a later census, when the others' output is gone.
         let slow_bytes: usize = census.unread.iter().map(|&(bytes, _)| bytes).sum();
         let wanted_bytes = wanted_bytes.min(slow_bytes - slow_bytes / 8);

@@ -80,6 +80,7 @@ impl Copy {
         }
         let question = Question::Locate(Peers {
             peers: unplaced.iter().map(|it| it.peer.clone()).collect(),
+            ..Peers::default()
         });
         let (theirs, ours) = tokio::join!(old.ask_one(question.clone()), new.ask_one(question));
         for (session, (theirs, ours)) in unplaced

@@ -6,14 +6,13 @@
 mod comparison;
 mod copy;
 mod pause;
+mod rehearsal;
 mod side;
 
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use handover::{
-    Duty, Empty, Error, Result, Seal, Step, failed, refused, request::Question, step::Kind,
-};
+use handover::{Duty, Empty, Error, Result, Step, failed, refused, request::Question, step::Kind};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +40,7 @@ pub(crate) struct Order {
     pub(crate) old: (PathBuf, String),
     pub(crate) new: (PathBuf, String),
     pub(crate) is_check: bool,
+    pub(crate) probes: bool,
     pub(crate) allowed_differences: usize,
     pub(crate) longest_pause: Duration,
     pub(crate) timeout: Duration,
@@ -77,6 +77,9 @@ struct Upgrade<'a> {
     comparison: Comparison,
     stopwatch: Stopwatch,
     deadline: Instant,
+    /// How long the old cluster took over its last save.
+    save_time: Duration,
+    has_probed: bool,
     /// The last failure that was printed.
     complaint: String,
 }
@@ -108,6 +111,8 @@ pub(crate) async fn run(order: &Order) -> anyhow::Result<Outcome> {
         comparison: Comparison::default(),
         stopwatch: Stopwatch(Instant::now()),
         deadline: Instant::now() + order.timeout,
+        save_time: Duration::ZERO,
+        has_probed: false,
         complaint: String::new(),
     };
     upgrade
@@ -319,7 +324,10 @@ impl Upgrade<'_> {
                 tokio::time::sleep_until(began + RETRY_INTERVAL).await;
             }
             if Instant::now() >= self.deadline {
-                return Err(failed("the new cluster has not caught up in time"));
+                return Err(failed(match &*self.complaint {
+                    "" => "the new cluster has not caught up in time".to_owned(),
+                    last => format!("the time is up, and the last obstacle was this: {last}"),
+                }));
             }
         }
 
@@ -334,26 +342,7 @@ impl Upgrade<'_> {
             .differing(LASTING)
             .count()
             .saturating_sub(MOST_DIFFERENCES);
-        self.old
-            .ask_all(Question::Seal(Seal {
-                is_rehearsal: true,
-                ..Seal::default()
-            }))
-            .await?;
-        let peers = self
-            .copy
-            .sessions()
-            .map(|it| handover::Peer {
-                address: it.peer.address.clone(),
-                agreement: None,
-            })
-            .collect();
-        self.new
-            .ask_all(Question::Reach(handover::Peers { peers }))
-            .await?;
-        // Only a release that is saved lets the new cluster speak, so the disks are tried first.
-        self.old.step(Kind::Offer).await?;
-        self.require_fit().await?;
+        self.rehearse(outcome.differing_routes).await?;
         self.round().await?;
         self.round().await.map(|_| outcome)
     }
@@ -404,20 +393,15 @@ impl Upgrade<'_> {
 
     /// None if the pause was called off.
     async fn hand_over(&mut self) -> Result<Option<Outcome>> {
-        // A KEEPALIVE may have been due just as the pause began.
-        let hold_times = self
-            .copy
-            .sessions()
-            .filter_map(|it| it.peer.agreement.as_ref())
-            .map(|it| it.hold_time_s);
-        let thirds = hold_times
-            .filter(|&it| it > 0)
-            .map(|it| Duration::from_secs(it.into()) / 3);
-        let longest = thirds.fold(self.order.longest_pause, Duration::min);
+        // Neither cluster speaks while the release is being saved, and that cannot be called off.
+        let longest = self.longest_pause().saturating_sub(self.save_time);
         self.stopwatch = Stopwatch(Instant::now());
         let prepared = self.prepare(longest).await;
         let released = match &prepared {
-            Ok(_) => self.old.step(Kind::Release).await,
+            Ok(_) => {
+                self.old.deadline = self.old.deadline.map(|it| it + self.save_time);
+                self.old.step(Kind::Release).await
+            }
             Err(error) => Err(error.clone()),
         };
         self.old.deadline = None;

@@ -148,6 +148,15 @@ impl Upgrade<'_> {
         if BTreeMap::from_iter(streams) != self.copy.streams {
             return Err(failed("a session has ended in the pause"));
         }
+        let backlogs = sessions.iter().map(|it| handover::Backlog {
+            peer: it.peer.clone(),
+            bytes: it.session.len() as u64,
+        });
+        let room = Peers {
+            backlogs: backlogs.collect(),
+            ..Peers::default()
+        };
+        self.new.ask_all(Question::Reach(room)).await?;
         let others = sessions
             .iter()
             .filter(|it| it.routes.is_none())
@@ -206,7 +215,13 @@ impl Upgrade<'_> {
             address: it.clone(),
             agreement: None,
         }));
-        let reply = self.new.ask_one(Question::Locate(Peers { peers })).await?;
+        let reply = self
+            .new
+            .ask_one(Question::Locate(Peers {
+                peers,
+                ..Peers::default()
+            }))
+            .await?;
         Ok(addresses
             .into_iter()
             .zip(reply.locations.into_iter().map(|it| it.node))

@@ -28,7 +28,7 @@ impl Service {
         })
     }
 
-    pub(super) async fn configure(&self, theirs: Configuration) -> Result<Reply> {
+    pub(super) async fn configure(&self, theirs: Configuration, by: String) -> Result<Reply> {
         let (_, map) = self.proved().await?;
         if !matches!(map.duty, Duty::Following(attempt, _) if attempt == self.attempt) {
             return Err(failed("another upgrade has begun"));
@@ -36,7 +36,7 @@ impl Service {
         let entry =
             crate::clock::history_entry(format!("taken over by release {}", crate::VERSION));
         let settings =
-            control::history::taken_over(&map.settings, map.settings_version, &theirs, entry);
+            control::history::taken_over(&map.settings, map.settings_version, &theirs, entry, by);
         let settings = settings.map_err(|error| refused(format!("{error:#}")))?;
         submit(
             &self.handle,

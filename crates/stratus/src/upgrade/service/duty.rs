@@ -1,8 +1,9 @@
 //! Changing which cluster speaks, and finishing what a command that has died has begun.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, net::SocketAddr, rc::Rc, time::Duration};
 
 use cluster::{Change, Duty, DutyStep, Map, NodeId};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use handover::{Reply, Result, Status, Step, failed, refused, request::Question, step::Kind};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -202,22 +203,56 @@ pub(crate) async fn watch(handle: Handle, tls: Rc<Tls>, asked_at: Rc<Cell<Instan
                 DutyStep::Forget
             }
             Duty::Following(attempt, nodes) => {
-                if source.is_none() {
-                    source = Client::any_of(&tls, nodes).await.ok().map(|it| it.0);
-                }
-                let Some(client) = &mut source else { continue };
-                match has_released(client, *attempt).await {
-                    Ok(true) => DutyStep::Activate,
-                    outcome => {
-                        source.take_if(|_| outcome.is_err());
-                        continue;
-                    }
+                let answer = tokio::select! {
+                    it = ask_old_cluster(&tls, nodes, &mut source, *attempt) => it,
+                    () = await_change(&handle, &known) => continue,
+                };
+                match answer {
+                    true => DutyStep::Activate,
+                    false => continue,
                 }
             }
             _ => continue,
         };
         _ = submit(&handle, Change::Duty(known.attempt(), step)).await;
     }
+}
+
+async fn await_change(handle: &Handle, known: &Duty) {
+    let is_same = |it: cluster::Status| it.map.is_some_and(|map| map.duty == *known);
+    while handle.status().await.is_ok_and(is_same) {
+        sleep(WATCH_INTERVAL).await;
+    }
+}
+
+/// Whether it has released its sessions, once any of its nodes says. The `source`, which answered last,
+/// is asked first. Peers may be waiting, so no node's silence keeps the others from being asked.
+async fn ask_old_cluster(
+    tls: &Tls,
+    nodes: &[(String, SocketAddr)],
+    source: &mut Option<Client>,
+    attempt: u64,
+) -> bool {
+    let ask = async |mut client: Client| {
+        let answer = has_released(&mut client, attempt).await.ok()?;
+        Some((client, answer))
+    };
+    let keep_asking = async |node| loop {
+        sleep(WATCH_INTERVAL).await;
+        if let Ok(client) = Client::connect(tls, node).await
+            && let Some(answer) = ask(client).await
+        {
+            break answer;
+        }
+    };
+    let mut others = FuturesUnordered::from_iter(nodes.iter().map(keep_asking));
+    let (client, answer) = tokio::select! {
+        Some(it) = async { ask(source.take()?).await } => it,
+        Some(it) = others.next() => it,
+        else => return false,
+    };
+    *source = Some(client);
+    answer
 }
 
 async fn has_released(client: &mut Client, attempt: u64) -> Result<bool> {

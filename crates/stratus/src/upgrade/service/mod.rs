@@ -1,7 +1,9 @@
 //! A node's answers to `stratus upgrade`. They have a thread to themselves, as a comparison takes long.
 
+mod audit;
 mod configuration;
 mod duty;
+mod fitness;
 mod routes;
 mod sessions;
 
@@ -33,10 +35,16 @@ const PROOF_LASTS: Duration = Duration::from_secs(1);
 /// All that another cluster's node may ask is short.
 const STRANGER_BYTES: usize = 1 << 10;
 
+/// Records an author, an action and its outcome.
+pub(crate) type Audit = Arc<dyn Fn([&str; 3]) + Send + Sync>;
+
 /// What lasts for one connection.
 struct Service {
     handle: Handle,
     tls: Rc<Tls>,
+    /// Towards the peers, as this node's own file names it.
+    interface: String,
+    audit: Audit,
     attempt: Attempt,
     serial: u64,
     proved_at: Option<Instant>,
@@ -48,6 +56,7 @@ struct Service {
 pub(crate) fn start(
     handle: Handle,
     tls: Tls,
+    (interface, audit): (String, Audit),
     mut callers: mpsc::Receiver<Stream>,
 ) -> std::io::Result<()> {
     crate::spawn("upgrade", move || {
@@ -60,6 +69,8 @@ pub(crate) fn start(
                 let service = Service {
                     handle,
                     tls,
+                    interface: interface.clone(),
+                    audit: audit.clone(),
                     attempt: 0,
                     serial: 0,
                     proved_at: None,
@@ -109,7 +120,7 @@ impl Service {
         if self.attempt != 0 {
             self.asked_at.set(Instant::now());
         }
-        let reply = self.answer_member(question).await;
+        let reply = self.answer_member(caller, question).await;
         match self.is_listed(caller).await? {
             true => reply,
             false => Err(refused(super::NO_MEMBER)),
@@ -125,12 +136,12 @@ impl Service {
         }
     }
 
-    async fn answer_member(&mut self, question: Question) -> Result<Reply> {
+    async fn answer_member(&mut self, caller: &Stream, question: Question) -> Result<Reply> {
         match question {
             Question::Status(_) => self.status().await,
-            Question::Step(it) => self.step(it).await,
+            Question::Step(it) => self.audited_step(caller, it).await,
             Question::GetConfiguration(_) => self.configuration().await,
-            Question::SetConfiguration(it) => self.configure(it).await,
+            Question::SetConfiguration(it) => self.configure(it, self.author(caller).await?).await,
             Question::Locate(it) => self.locate(&it.peers).await,
             Question::Tap(it) => self.tap(it).await,
             Question::Mirror(it) => self.mirror(it).await,
@@ -138,7 +149,7 @@ impl Service {
             Question::Digest(it) => self.digest(it).await,
             Question::Describe(it) => self.describe(it).await,
             Question::Renumber(it) => self.renumber(it).await,
-            Question::Reach(it) => self.reach(&it.peers).await,
+            Question::Reach(it) => self.reach(it).await,
             Question::Seal(it) => self.seal(it).await,
             Question::Adopt(it) => self.adopt(it).await,
         }
@@ -204,6 +215,7 @@ impl Service {
         for part in futures_util::future::try_join_all(groups.map(|it| part(it))).await? {
             all.shares.extend(part.shares);
             all.streams.extend(part.streams);
+            all.backlogs.extend(part.backlogs);
             all.pieces.extend(part.pieces);
             all.sessions.extend(part.sessions);
             all.hold_downs.extend(part.hold_downs);

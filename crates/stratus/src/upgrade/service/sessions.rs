@@ -45,7 +45,12 @@ impl Service {
                     Arc::clone(&room_bytes),
                 )
                 .await?;
-            if !is_rehearsal {
+            if is_rehearsal {
+                reply.backlogs = Vec::from_iter(all.iter().map(|it| handover::Backlog {
+                    peer: it.peer().to_string(),
+                    bytes: it.output_bytes() as u64,
+                }));
+            } else {
                 reply.sessions = all.into_iter().map(Departure::into_parcel).collect();
             }
             Ok(reply)
@@ -88,25 +93,6 @@ impl Service {
             Ok((done == all.len()).then(|| std::mem::take(&mut all)))
         })
         .await
-    }
-
-    pub(super) async fn reach(&self, peers: &[handover::Peer]) -> Result<Reply> {
-        let peers: Vec<_> = peers
-            .iter()
-            .map(|it| handover::parse(&it.address))
-            .collect::<Result<_>>()?;
-        let find = move |it: &mut node::Worker, now| it.first_out_of_reach(&peers, now);
-        match (self
-            .handle
-            .on_worker(self.handle.threads.of_steering(), find)
-            .await)
-            .map_err(failed)?
-        {
-            Some(peer) => Err(failed(format!(
-                "it has no path to {peer}; check its `interface`, its `gateways` and any uplinks"
-            ))),
-            None => Ok(Reply::default()),
-        }
     }
 
     pub(super) async fn adopt(&self, all: Adopt) -> Result<Reply> {
