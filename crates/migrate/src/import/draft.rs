@@ -11,8 +11,6 @@ use super::condition::Condition;
 use super::note::Note;
 use super::policy::{Action, Term, pruned};
 
-pub(super) const UNKNOWN: &str =
-    "there is no translation for this; see whether docs/configuration.md has a key for it";
 pub(super) const OWN_BFD: &str =
     "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus also counts the routes that import policy rejects; raise it by those";

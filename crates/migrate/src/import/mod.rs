@@ -13,6 +13,7 @@ mod junos;
 mod note;
 mod policy;
 mod tokens;
+mod unknown;
 mod write;
 
 use std::net::{IpAddr, Ipv4Addr};

@@ -9,7 +9,9 @@ use toml::{Table, Value};
 use super::Identity;
 use super::condition::Condition;
 use super::draft::{Draft, Neighbor};
+use super::note::Note;
 use super::policy::{Action, Term};
+use super::unknown::bars_the_file;
 
 const HEADING: &str = "\
 # Imported by `stratus import`. Add [steering] and the nodes, and run `stratus config check`.
@@ -58,6 +60,7 @@ pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(St
     if !disabled.is_empty() {
         text += &format!("disabled_peers = {}\n", strings(&disabled));
     }
+    text += &gaps(draft.notes.iter().filter(|it| bars_the_file(it)));
     let mut groups = BTreeMap::<String, Vec<&Neighbor>>::new();
     for neighbor in &neighbors {
         let role = || {
@@ -188,9 +191,7 @@ fn policies(draft: &Draft, neighbors: &[Neighbor]) -> String {
     let mut text = String::new();
     for name in BTreeSet::from_iter(names.filter_map(Value::as_str)) {
         text += &format!("\n[policy.{}]\n", key(name));
-        for (number, gap) in (1..).zip(&draft.gaps[name]) {
-            text += &format!("not_imported_{number} = {}\n", Value::from(gap.to_string()));
-        }
+        text += &gaps(&draft.gaps[name]);
         let mut terms = &draft.policies[name][..];
         if let [others @ .., last] = terms
             && let Some(action) = last.action
@@ -214,6 +215,17 @@ fn policies(draft: &Draft, neighbors: &[Neighbor]) -> String {
         text += "]\n";
     }
     text
+}
+
+/// Keys for which the file is refused, until the operator deletes them.
+fn gaps<'a>(notes: impl IntoIterator<Item = &'a Note>) -> String {
+    let line = |(number, note): (usize, &Note)| {
+        format!(
+            "not_imported_{number} = {}\n",
+            Value::from(note.to_string())
+        )
+    };
+    (1..).zip(notes).map(line).collect()
 }
 
 fn term(term: &Term) -> String {

@@ -431,3 +431,130 @@ fn junos_tries_the_route_filters_of_one_prefix_in_order() {
     let passes = |key| passed(&group.import, key, plain()).is_some();
     assert_eq!(["8.0.0.0/24", "8.0.0.0/25"].map(passes), [true, false]);
 }
+
+fn is_refused(text: &str) -> bool {
+    let refusal = result(text).refusal;
+    imported(text);
+    refusal.is_some_and(|it| it.to_string().contains("was not imported"))
+}
+
+/// Bug 1274.
+#[test]
+fn an_unknown_statement_bars_the_file_unless_it_is_known_to_spare_routes() {
+    for text in [
+        frr(" neighbor 10.9.0.1 distribute-list L out", ""),
+        frr(" neighbor 10.9.0.1 advertise-map A exist-map B", ""),
+        frr(" no neighbor 10.9.0.1 send-community", ""),
+        frr(" no bgp client-to-client reflection", ""),
+        frr("", "no ip prefix-list P seq 5 permit any"),
+        bird("", "ipv4 { include \"filters.conf\"; };"),
+        bird("", "ipv4; include \"filters.conf\";"),
+        bird("include \"pipes.conf\";", "ipv4;"),
+        bird("", "ipv4 { table few; export all; };"),
+        bird("", "ipv4; default bgp_local_pref 50;"),
+        junos("GROUP no-client-reflect"),
+        junos("set apply-groups elsewhere"),
+        junos("GROUP family inet unicast add-path send prefix-policy p"),
+        junos("set groups a protocols bgp group <*> export p\nset apply-groups a"),
+    ] {
+        assert!(is_refused(&text), "{text}");
+    }
+    for text in [
+        frr(" neighbor 10.9.0.1 capability dynamic", ""),
+        frr(" neighbor 10.9.0.1 weight 7", ""),
+        frr(" no bgp fast-external-failover", ""),
+        frr("", "rpki\n rpki cache 192.0.2.50 3323 preference 1\nexit"),
+        bird("protocol rpki { }", "ipv4;"),
+        bird("", "ipv4; interface \"eth0\";"),
+        junos("GROUP authentication-algorithm md5"),
+        junos("set groups re0 system host-name a\nset apply-groups re0"),
+    ] {
+        let result = result(&text);
+        assert!(
+            result.refusal.is_none() && !result.notes.is_empty(),
+            "{text}"
+        );
+    }
+}
+
+/// Bug 1273.
+#[test]
+fn an_entry_of_frrs_sets_a_next_hop_for_each_ip_version() {
+    let sets = [
+        " set ip next-hop 192.0.2.66\n",
+        " set ipv6 next-hop global 2a00::66\n",
+    ];
+    for first in [0, 1] {
+        let rest = " set metric +1\n on-match next\nroute-map M permit 20";
+        let statements = [sets[first], sets[1 - first], rest].concat();
+        let group = exact(
+            &frr_map(" neighbor 10.0.0.1 route-map M in", "", &statements),
+            PEER,
+        );
+        for (key, own, new) in [
+            ("8.0.0.0/8", "9.9.9.9", "192.0.2.66"),
+            ("2a01::/32", "2a00::9", "2a00::66"),
+        ] {
+            let expected = Attributes {
+                med: Some(1),
+                ..Attributes::new(ip(new))
+            };
+            assert_eq!(
+                passed(&group.import, key, Attributes::new(ip(own))),
+                Some(expected)
+            );
+        }
+    }
+}
+
+/// Bug 1279.
+#[test]
+fn frr_has_no_default_preference_in_an_ebgp_peers_map() {
+    let after_a_set = " set local-preference 90\n on-match next\nroute-map M permit 20\n set local-preference +10";
+    for (peer, direction, statements, differs) in [
+        ("10.9.0.1", "in", " set local-preference +10", true),
+        ("10.9.0.1", "in", " set local-preference -10", true),
+        ("10.9.0.1", "in", " match local-preference 100", true),
+        ("10.9.0.1", "out", " match local-preference 0", true),
+        ("10.9.0.1", "out", " match local-preference 200", false),
+        ("10.9.0.1", "in", after_a_set, false),
+        (PEER, "in", " set local-preference +10", false),
+    ] {
+        let text = frr_map(
+            &format!(" neighbor {peer} route-map M {direction}"),
+            "",
+            statements,
+        );
+        assert_eq!(is_refused(&text), differs, "{text}");
+    }
+}
+
+/// Bug 1280.
+#[test]
+fn frrs_internet_community_is_no_ordinary_one() {
+    for statement in [" match community L", " set comm-list L delete"] {
+        let refuses = |entry| {
+            let list = format!("bgp community-list standard L permit {entry}");
+            is_refused(&frr_map(
+                " neighbor 10.0.0.1 route-map M in",
+                &list,
+                statement,
+            ))
+        };
+        assert_eq!(
+            ["0:0", "1:1 0:0", "internet", "0:1"].map(refuses),
+            [true, true, true, false]
+        );
+    }
+}
+
+/// Bug 1325.
+#[test]
+fn birds_subtraction_wraps_around() {
+    for name in ["bgp_local_pref", "bgp_med"] {
+        assert_listed(
+            &bird_with(&format!("{name} = {name} - 150; accept;")),
+            "wraps",
+        );
+    }
+}

@@ -144,6 +144,14 @@ impl<'a> Filter<'_, 'a> {
         if action.is_none() && self.edit(tokens, &mut term).is_none() {
             self.note(tokens, NO_CHANGE);
         }
+        if term
+            .edits
+            .values()
+            .any(|it| it.as_str().is_some_and(|it| it.starts_with('-')))
+        {
+            let reason = "this is imported, but below 0 BIRD wraps around to the highest values, and Stratus stops at 0";
+            self.draft.note(tokens[0].line, &text(tokens), reason);
+        }
         // Arithmetic on a missing MED is an error, at which BIRD rejects the route.
         let is_arithmetic = term.edits.get("med").is_some_and(toml::Value::is_str);
         let error = is_arithmetic.then(|| Term::new(has_med().negated(), Some(Action::Reject)));

@@ -10,10 +10,11 @@ use bgp::Family;
 use super::condition::Condition;
 use super::draft::{
     COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS,
-    ORIGINATES, OWN_BFD, SOFT_LIMIT, UNKNOWN, range,
+    ORIGINATES, OWN_BFD, SOFT_LIMIT, range,
 };
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
+use super::unknown::{self, ONE_TABLE};
 use expression::{Function, Scope, Tokens};
 
 const SIGNS: [&str; 27] = [
@@ -44,6 +45,14 @@ const NEEDLESS: [&str; 21] = [
     "import keep filtered",
     "extended next hop",
     "authentication md5",
+];
+
+/// How the statements and options begin that we cannot translate, but that neither filter nor change routes.
+#[rustfmt::skip]
+const HARMLESS: &[&str] = &[
+    "protocol rpki", "template rpki", "protocol bmp", "protocol mrt", "router id", "attribute", "eval", "thread", "cli", "mpls domain",
+    "graceful restart", "long lived", "interface", "onlink", "neighbor", "dynamic name", "authentication", "setkey", "free bind",
+    "capabilities", "require ", "min ", "send hold time", "disable after", "base table",
 ];
 
 #[derive(Default)]
@@ -116,6 +125,10 @@ impl<'a> Reader<'a> {
             .note(statement.line(), &text(statement.head), reason);
     }
 
+    fn note_unknown(&mut self, statement: &Statement) {
+        self.note(statement, unknown::reason(&statement.words(), HARMLESS));
+    }
+
     fn note_gap(&mut self, statement: &Statement, reason: &str) {
         (self.draft).note_gap(statement.line(), &text(statement.head), reason);
     }
@@ -163,10 +176,6 @@ impl<'a> Reader<'a> {
             ["protocol", "static" | "direct" | "aggregator", ..] => {
                 self.note(&statement, ORIGINATES)
             }
-            ["include", ..] => self.note(
-                &statement,
-                "included files are not read; put their text in its place",
-            ),
             [
                 "log" | "timeformat" | "debug" | "mrtdump" | "watchdog" | "hostname",
                 ..,
@@ -180,7 +189,7 @@ impl<'a> Reader<'a> {
                 let last = block.last().or(head.last()).map_or(0, |it| it.line);
                 self.draft.unrelated.extend(statement.line()..=last);
             }
-            _ => self.note(&statement, UNKNOWN),
+            _ => self.note_unknown(&statement),
         }
         None
     }
@@ -210,7 +219,7 @@ impl<'a> Reader<'a> {
         };
         for option in options {
             if self.option(&option, &mut session).is_none() {
-                self.note(&option, UNKNOWN);
+                self.note_unknown(&option);
             }
         }
         session
@@ -289,7 +298,7 @@ impl<'a> Reader<'a> {
             ["med" | "igp", "metric", ..]
             | ["prefer", "older", ..]
             | ["compare", "path", ..]
-            | ["default", ..] => self.note(option, DECISION),
+            | ["default", "bgp_med", ..] => self.note(option, DECISION),
             ["ttl", "security", ..] => self.note(
                 option,
                 "set `ttl_security` to the number of hops to this peer",
@@ -388,12 +397,9 @@ impl<'a> Reader<'a> {
                 self.note(option, FORWARDS_NOTHING)
             }
             ["table", "master4" | "master6"] | ["next", "hop", "self", _] => {}
-            ["table", _] => self.note(
-                option,
-                "Stratus has one table for each family, which all peers share",
-            ),
+            ["table", _] => self.note(option, ONE_TABLE),
             _ if NEEDLESS.iter().any(|it| words.join(" ").starts_with(it)) => {}
-            _ => self.note(option, UNKNOWN),
+            _ => self.note_unknown(option),
         }
     }
 

@@ -5,13 +5,32 @@ use std::collections::BTreeMap;
 
 use bgp::Family;
 
-use crate::import::draft::{Draft, NO_FAMILY, UNKNOWN, as_number};
+use crate::import::draft::{Draft, NO_FAMILY, as_number};
+use crate::import::unknown;
 
 /// How the statements and sections begin that have nothing to do with BGP. The last two head `show running-config`.
 #[rustfmt::skip]
 const UNRELATED: [&str; 23] = [
     "router", "interface", "line", "vrf", "exit-vrf", "access-list", "log", "ip", "ipv6", "bfd", "segment-routing", "mpls",
     "hostname", "domainname", "service", "password", "enable", "debug", "agentx", "banner", "dump", "Building", "Current",
+];
+
+/// How the statements begin that we cannot translate, but that neither filter nor change routes.
+#[rustfmt::skip]
+const HARMLESS: &[&str] = &[
+    "rpki", "bmp", "key", "accept-lifetime", "send-lifetime", "cryptographic-algorithm", "username", "terminal", "zebra", "fpm",
+    "nexthop", "router-id", "segment-routing srv6", "table-map", "distance", "update-delay", "read-quanta", "write-quanta",
+    "bgp update-delay", "bgp route-map delay-timer", "bgp graceful-restart", "bgp long-lived-graceful-restart",
+    "bgp fast-external-failover", "bgp fast-convergence", "bgp hard-administrative-reset", "bgp minimum-holdtime",
+    "bgp tcp-keepalive", "bgp session-dscp", "bgp input-queue-limit", "bgp output-queue-limit", "bgp network import-check",
+    "bgp suppress-duplicates", "bgp default subgroup-pkt-queue-max", "bgp default show-",
+];
+
+/// The same, for a neighbor.
+#[rustfmt::skip]
+const HARMLESS_FOR_NEIGHBOR: &[&str] = &[
+    "capability dynamic", "capability fqdn", "capability software-version", "capability extended-nexthop",
+    "dont-capability-negotiate", "strict-capability-match", "extended-optional-parameters", "timers", "port", "interface", "solo",
 ];
 
 #[derive(Clone)]
@@ -26,6 +45,16 @@ pub(super) struct Line<'a> {
 impl Line<'_> {
     pub(super) fn note(&self, draft: &mut Draft, reason: &str) {
         draft.note(self.number, self.text, reason);
+    }
+
+    pub(super) fn note_unknown(&self, draft: &mut Draft) {
+        let reason = match &self.words[..] {
+            ["neighbor", _, words @ ..] | ["no", "neighbor", _, words @ ..] => {
+                unknown::reason(words, HARMLESS_FOR_NEIGHBOR)
+            }
+            words => unknown::reason(words, HARMLESS),
+        };
+        self.note(draft, reason);
     }
 
     pub(super) fn note_gap(&self, draft: &mut Draft, reason: &str) {
@@ -108,7 +137,7 @@ pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorte
             }
             (None, _) if line.words[0] == "frr" => sorted.bgp.push(line),
             (None, Section::InsideBgp) if matches!(line.words[0], "locator" | "bmp") => {}
-            (None, Section::Other | Section::InsideBgp) => line.note(draft, UNKNOWN),
+            (None, Section::Other | Section::InsideBgp) => line.note_unknown(draft),
             (None, Section::LeftOut | Section::Bgp(None)) => {}
         }
     }
@@ -168,7 +197,7 @@ fn next_section<'a>(
         }
         ["exit-address-family"] if is_bgp => Section::Bgp(Some(Family::Ipv4)),
         ["segment-routing", "srv6"] | ["bmp", "targets", _] if is_bgp => {
-            line.note(draft, UNKNOWN);
+            line.note_unknown(draft);
             Section::InsideBgp
         }
         ["exit"] if matches!(section, Section::InsideBgp) => Section::Bgp(Some(Family::Ipv4)),
@@ -191,7 +220,7 @@ fn next_section<'a>(
             ..,
         ]
         | ["route-map", ..] => {
-            line.note(draft, UNKNOWN);
+            line.note_unknown(draft);
             Section::Other
         }
         ["no", first, ..] | [first, ..] if UNRELATED.contains(&first) => Section::Unrelated,

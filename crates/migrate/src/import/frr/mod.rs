@@ -11,7 +11,7 @@ use bgp::Family;
 use super::condition::Condition;
 use super::draft::{
     COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, OWN_BFD,
-    UNKNOWN, USUAL_RESTART_TIME, as_number, identifier, range,
+    USUAL_RESTART_TIME, as_number, identifier, range,
 };
 use super::policy::{Action, Term};
 use lines::{Line, Sorted};
@@ -200,7 +200,7 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
                 .any(|it| line.words.join(" ").starts_with(it)) => {}
             ["network" | "redistribute" | "aggregate-address", ..] => line.note(draft, ORIGINATES),
             ["bgp", "bestpath" | "always-compare-med", ..] => line.note(draft, DECISION),
-            _ => line.note(draft, UNKNOWN),
+            _ => line.note_unknown(draft),
         }
     }
     global
@@ -233,7 +233,7 @@ impl<'a> Session<'a> {
             ["activate"] => channel.is_active = Some(is_on),
             ["route-reflector-client"] => channel.is_client = is_on,
             ["enforce-first-as"] => self.neighbor.set("enforce_first_as", is_on),
-            _ if !is_on => line.note(draft, UNKNOWN),
+            _ if !is_on => line.note_unknown(draft),
             [
                 kind @ ("prefix-list" | "filter-list" | "route-map"),
                 name,
@@ -260,6 +260,7 @@ impl<'a> Session<'a> {
                     line.note(draft, OWN_BFD);
                 }
             }
+            ["weight", _] => line.note(draft, DECISION),
             ["local-as", ..] => line.note(draft, ONE_AS),
             ["remote-as", asn]
                 if as_number(asn).is_some() || ["internal", "external"].contains(&asn) =>
@@ -276,7 +277,7 @@ impl<'a> Session<'a> {
             _ if NEEDLESS_FOR_NEIGHBOR
                 .iter()
                 .any(|it| words.join(" ").starts_with(it)) => {}
-            _ => line.note(draft, UNKNOWN),
+            _ => line.note_unknown(draft),
         }
     }
 
@@ -310,7 +311,7 @@ impl<'a> Session<'a> {
             let mut each = Vec::new();
             for (&family, channel) in &self.channels {
                 let mut chain =
-                    channel.chain(direction, (family, neighbor.line), editable, sorted, draft);
+                    channel.chain(direction, (family, neighbor), editable, sorted, draft);
                 let is_shut = chain.is_empty() && self.is_external && global.requires_policy;
                 chain.push(draft.constant(if is_shut {
                     Action::Reject
@@ -335,7 +336,7 @@ impl Channel<'_> {
     fn chain(
         &self,
         direction: &str,
-        (family, line): (Family, usize),
+        (family, neighbor): (Family, &Neighbor),
         editable: &Condition,
         sorted: &Sorted,
         draft: &mut Draft,
@@ -358,7 +359,7 @@ impl Channel<'_> {
             };
             let permitted = route_map::list(kind, name, sorted, draft).unwrap_or_else(|| {
                 draft.note_gap(
-                    line,
+                    neighbor.line,
                     name,
                     "this peer's list cannot be read, and so permits nothing",
                 );
@@ -368,8 +369,8 @@ impl Channel<'_> {
             chain.push(draft.policy(&format!("only-{name}"), vec![term]));
         }
         if let Some(name) = named("route-map") {
-            let terms = route_map::terms(name, direction, sorted, draft);
-            let terms = implicit::sparing(terms, editable, (name, line), draft);
+            let terms = route_map::terms(name, direction, neighbor.is_external(), sorted, draft);
+            let terms = implicit::sparing(terms, editable, (name, neighbor.line), draft);
             chain.push(draft.policy(name, terms));
         }
         chain

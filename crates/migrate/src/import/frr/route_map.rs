@@ -3,17 +3,26 @@
 use std::collections::BTreeMap;
 
 use ipnet::IpNet;
+use toml::Value;
 
 use super::lines::{Entry, Line, Sorted};
 use crate::import::condition::{self, Condition, prefix_entry};
 use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
 use crate::import::policy::{Action, Term, prepends};
 
+const NO_PREFERENCE: &str = "in this map a route from eBGP has LOCAL_PREF 0 in FRR 8, and 100 in Stratus; set a value first";
+
 /// A route map that is not defined denies every route, and so does the end of one.
-pub(super) fn terms(name: &str, direction: &str, sorted: &Sorted, draft: &mut Draft) -> Vec<Term> {
+pub(super) fn terms(
+    name: &str,
+    direction: &str,
+    is_external: bool,
+    sorted: &Sorted,
+    draft: &mut Draft,
+) -> Vec<Term> {
     draft.mark_used("route-map", name);
     let entries = Vec::from_iter(sorted.route_maps.get(name).into_iter().flatten());
-    let mut terms = Vec::new();
+    let (mut terms, mut may_lack_preference) = (Vec::new(), is_external);
     for (at, (sequence, (permits, lines))) in entries.iter().enumerate() {
         let action = if *permits {
             Action::Accept
@@ -23,18 +32,57 @@ pub(super) fn terms(name: &str, direction: &str, sorted: &Sorted, draft: &mut Dr
         let mut term = Term::new(Condition::ALWAYS, Some(action));
         term.name = Some(format!("seq-{sequence}"));
         let next = entries.get(at + 1).map(|(sequence, _)| **sequence);
+        let mut ipv4_next_hop = None;
+        let mut ipv6_next_hop = None;
         for line in in_force(lines) {
+            if may_lack_preference && reads_default_preference(&line.words) {
+                line.note_gap(draft, NO_PREFERENCE);
+            }
             // On the way out, FRR does not hold this against the route's sender.
             if direction == "out" && line.words.starts_with(&["match", "peer"]) {
                 line.note_gap(draft, NO_CONDITION);
                 term.condition = Condition::NEVER;
             }
             statement(line, &mut term, next, sorted, draft);
+            match (term.edits.remove("next_hop"), line.words.get(1)) {
+                (None, _) => {}
+                (set, Some(&"ip")) => ipv4_next_hop = set,
+                (set, _) => ipv6_next_hop = set,
+            }
         }
-        terms.push(term);
+        may_lack_preference &=
+            term.condition != Condition::ALWAYS || !term.edits.contains_key("local_pref");
+        terms.extend(with_next_hops(term, ipv4_next_hop, ipv6_next_hop));
     }
     terms.push(Term::always(Action::Reject));
     terms
+}
+
+/// Whether it matters to this statement if a missing LOCAL_PREF counts as 0 or as 100. FRR's releases differ in that.
+fn reads_default_preference(words: &[&str]) -> bool {
+    match words {
+        ["match", "local-preference", value] => matches!(value.parse(), Ok(0_u32 | 100)),
+        ["set", "local-preference", value] => value.starts_with(['+', '-']),
+        _ => false,
+    }
+}
+
+/// An entry has a next hop for each IP version, and a term has only one.
+fn with_next_hops(term: Term, ipv4: Option<Value>, ipv6: Option<Value>) -> Vec<Term> {
+    let with = |next_hop: Value| {
+        let mut term = term.clone();
+        term.set("next_hop", next_hop);
+        term
+    };
+    let is_ipv4 = Condition::list("family", ["ipv4"]);
+    match (ipv4, ipv6) {
+        (None, None) => vec![term],
+        (Some(only), None) | (None, Some(only)) => vec![with(only)],
+        (Some(ipv4), Some(ipv6)) => vec![
+            with(ipv4).only_if(is_ipv4.clone()),
+            with(ipv6).only_if(is_ipv4.negated()),
+        ],
+    }
 }
 
 /// A statement replaces any earlier one of its kind in the entry.
@@ -218,6 +266,8 @@ fn communities(kind: &str, entry: &Entry) -> Option<Vec<String>> {
             ])
         }
         _ if entry.is_expression => None,
+        // This is `internet`, which matches every route in some releases of FRR, and not in others.
+        ref words if words.contains(&"0:0") => None,
         ["rt" | "soo", ..] => extended(&entry.line.words),
         ref words => words.iter().map(|it| condition::community(it)).collect(),
     }
@@ -261,7 +311,7 @@ fn extended(words: &[&str]) -> Option<Vec<String>> {
 fn edit(words: &[&str], term: &mut Term, sorted: &Sorted, asn: Option<u32>) -> Option<()> {
     let metric = |text: &str| match text.parse::<u32>() {
         Ok(number) if !text.starts_with('+') => Some(number.into()),
-        _ => text.parse::<i64>().ok().map(|_| toml::Value::from(text)),
+        _ => text.parse::<i64>().ok().map(|_| Value::from(text)),
     };
     match *words {
         ["local-preference", value] => term.set("local_pref", metric(value)?),

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use bgp::Family;
 
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, SOFT_LIMIT, UNKNOWN,
-    as_number, range,
+    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, SOFT_LIMIT, as_number,
+    range,
 };
 use super::policy::{Action, Term};
+use super::unknown::{self, NO_GROUPS, UNKNOWN};
 use lines::Line;
 use policy::Options;
 
@@ -30,8 +31,14 @@ const NEEDLESS: [&str; 10] = [
     "advertise-inactive",
 ];
 
-const NO_GROUPS: &str =
-    "groups are not expanded; import what `show configuration | display inheritance` prints";
+/// How the statements begin that we cannot translate, but that neither filter nor change routes.
+#[rustfmt::skip]
+const HARMLESS: &[&str] = &[
+    "routing-options bmp", "routing-options validation", "routing-options graceful-restart", "routing-options traceoptions",
+    "routing-options route-distinguisher-id", "protocols bfd", "protocols igmp", "protocols mld", "protocols msdp", "protocols lacp",
+    "protocols oam", "protocols sflow", "protocols router-advertisement", "access", "accounting-options", "applications",
+    "authentication-", "ipsec-sa", "bmp", "graceful-restart", "tcp-", "ttl", "local-interface", "description",
+];
 
 /// A line, and its words after the level that it is at.
 type Setting<'a> = (&'a Line<'a>, &'a [&'a str]);
@@ -71,6 +78,16 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
             ["protocols", "bgp", words @ ..] => ([None, None], words),
             other => {
                 match other {
+                    ["groups", _, words @ ..] if is_unrelated(words) => {
+                        note("this part of a group has nothing to do with BGP")
+                    }
+                    ["apply-groups", name]
+                        if lines
+                            .iter()
+                            .any(|it| it.words.starts_with(&["groups", name])) =>
+                    {
+                        note("this group is not applied, and its statements are listed")
+                    }
                     ["groups" | "apply-groups", ..] => note(NO_GROUPS),
                     ["routing-instances" | "logical-systems", ..] => {
                         note("Stratus has no VRFs or logical systems")
@@ -94,7 +111,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
                         options.add(line)
                     }
                     _ if is_unrelated(other) => _ = draft.unrelated.insert(line.number),
-                    _ => note(UNKNOWN),
+                    _ => note(unknown::reason(other, HARMLESS)),
                 }
                 continue;
             }
@@ -222,7 +239,7 @@ impl<'a> Session<'a> {
                     OWN_BFD
                 }
                 ["local-as", ..] => ONE_AS,
-                _ => UNKNOWN,
+                _ => unknown::reason(words, HARMLESS),
             };
             draft.note(line.number, &line.words[2..].join(" "), reason);
         }
@@ -260,7 +277,7 @@ impl<'a> Session<'a> {
             ["loops", times] => self
                 .neighbor
                 .set("allowas_in", number(times)?.saturating_sub(1)),
-            _ => return Err(UNKNOWN),
+            _ => return Err(unknown::reason(options, HARMLESS)),
         }
         Ok(())
     }

@@ -1,0 +1,27 @@
+//! Statements outside filters that have no translation.
+//!
+//! Each may filter or change routes, and so bars the file, unless its reader knows that it does not.
+
+use super::note::Note;
+
+pub(super) const UNKNOWN: &str = "there is no translation for this, and it may filter or change routes; see whether docs/configuration.md has a key for it";
+const SPARES_ROUTES: &str =
+    "there is no translation for this; see whether docs/configuration.md has a key for it";
+pub(super) const NO_INCLUDES: &str = "included files are not read; put their text in its place";
+pub(super) const NO_GROUPS: &str =
+    "groups are not expanded; import what `show configuration | display inheritance` prints";
+pub(super) const ONE_TABLE: &str = "Stratus has one table for each family, which all peers share";
+
+/// `harmless` has the beginnings of the statements that neither filter nor change routes.
+pub(super) fn reason(words: &[&str], harmless: &[&str]) -> &'static str {
+    let statement = words.strip_prefix(&["no"]).unwrap_or(words).join(" ");
+    match words {
+        ["include", ..] => NO_INCLUDES,
+        _ if harmless.iter().any(|it| statement.starts_with(it)) => SPARES_ROUTES,
+        _ => UNKNOWN,
+    }
+}
+
+pub(super) fn bars_the_file(note: &Note) -> bool {
+    [UNKNOWN, NO_INCLUDES, NO_GROUPS, ONE_TABLE].contains(&&*note.reason)
+}
