@@ -1,11 +1,15 @@
 # Bug 1117: producers that ended in turn left half an IGP
 
-**Seen.** A tester of real routers and connectors found it. Eight sessions of four areas ended within 4 s. Half of the PEs lost their routes until a feed returned.
+**Who found it.** A tester of real routers and connectors.
 
-**Cause.** Each area's loss was under a third, and was published.
+**How it showed.** Eight sessions of four areas ended within 4 s. Half of the PEs lost their routes until a feed returned.
 
-**Open.** A site that dies with its producers sends the same bytes, so doubting every such loss would keep dead next hops for five minutes.
+**The cause.** Each area's loss was under a third, and was published.
 
-**Tried.** Going back to the earlier topology once no producer was left. That passed the script, but going back revives routers that have really died (1161, 1164). The patch is `experiments/igp-guesses.patch`.
+**The fix.** The costs stay for 25 s if more than two routers vanish, records and all, together with a peer whose routes had made the costs. The wait ends sooner if they return, and begins again after any other reason to keep the costs.
 
-**Test.** `feeds_that_end_in_turn_leave_half_an_igp.py`.
+**The test.** `feeds_that_end_in_turn_leave_half_an_igp.py`, and the cases of bugs 1257 and 1258.
+
+**The cost.** A site that dies with all its producers sends the same bytes, so its next hops stay for those 25 s. For the same reason an area whose producers stay away for longer is still taken for dead.
+
+**Wrong guesses.** Going back to the earlier topology once no producer was left revived routers that had really died (1161, 1164). The patch is `experiments/igp-guesses.patch`.

@@ -63,6 +63,12 @@ pub struct CostSummary {
     pub doubted_until: Option<u64>,
     /// The same for the death of the root's part of the IGP, while the rest has dropped its links to that.
     pub root_doubted_until: Option<u64>,
+    /// The same for a loss that has come with the departure of one of the `sources`.
+    pub feed_doubted_until: Option<u64>,
+    /// The peers whose BGP-LS routes have made the costs.
+    pub sources: BTreeSet<IpAddr>,
+    /// How many routers those have told of, reached or not.
+    pub known_routers: u32,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

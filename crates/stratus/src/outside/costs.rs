@@ -4,6 +4,7 @@
 //! table is on its way in or out, and for a while if many routers vanish at once.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use node::{Producer, Writer};
@@ -24,6 +25,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const DOUBT_TIME: Duration = Duration::from_secs(300);
 /// Routers that are only cut off have withdrawn their ends of the links by then. OSPF may take 5 s.
 const ROOT_DOUBT_TIME: Duration = Duration::from_secs(15);
+/// A site that dies with its producers looks like producers that will return, and P3 allows no longer wait.
+const FEED_DOUBT_TIME: Duration = Duration::from_secs(25);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
 /// The loss of so many routers is never laid to the feed.
@@ -122,11 +125,12 @@ impl Costs<'_> {
     /// Returns true once, when a time of doubt is over.
     fn end_doubt(&mut self) -> bool {
         let is_over = |until: &&mut u64| (1..=unix_time().as_secs()).contains(*until);
-        let both = [
+        let all = [
+            &mut self.summary.feed_doubted_until,
             &mut self.summary.doubted_until,
             &mut self.summary.root_doubted_until,
         ];
-        both.into_iter()
+        all.into_iter()
             .flatten()
             .find(is_over)
             .map(std::mem::take)
@@ -195,7 +199,10 @@ impl Costs<'_> {
             read => read,
         };
         // The doubt runs only while a whole feed goes on showing the loss.
-        let doubted_until = self.summary.doubted_until.take();
+        let doubts = [
+            self.summary.doubted_until.take(),
+            self.summary.feed_doubted_until.take(),
+        ];
         let sources = snapshot.as_ref().map(|it| it.sources()).unwrap_or_default();
         let loading = (writer.producers.iter()).filter(|it| !self.watch.trusted.contains(it));
         if let Some(it) = loading.clone().find(|it| sources.contains(&it.address)) {
@@ -215,18 +222,25 @@ impl Costs<'_> {
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
             None => guarded(|| snapshot.topology()),
         };
-        let table = topology.and_then(|it| self.adopt(it, doubted_until));
+        let table = topology.and_then(|it| self.adopt(it, sources, doubts));
         table.map(Some).map_err(Unread::Refused)
     }
 
     fn adopt(
         &mut self,
         topology: Topology,
-        doubted_until: Option<u64>,
+        sources: BTreeSet<IpAddr>,
+        [doubted_until, feed_doubted_until]: [Option<u64>; 2],
     ) -> Result<CostTable, String> {
         let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))?;
         self.summary.root_doubted_until.take_if(|_| !is_disowned);
         let (table, found) = self.costs_in(&topology)?;
+        let before = &self.summary;
+        let is_feed_missing = !before.sources.is_subset(&sources)
+            && before.routers > found.routers + FEW_ROUTERS
+            && before.known_routers > found.known_routers + FEW_ROUTERS;
+        self.summary.feed_doubted_until = is_feed_missing
+            .then(|| feed_doubted_until.unwrap_or((unix_time() + FEED_DOUBT_TIME).as_secs()));
         if self.is_large_loss(&found) || is_disowned && self.summary.routers == 0 {
             // A link that is coming up is one-way too, but no loss begins with it.
             if is_disowned && doubted_until.is_none() {
@@ -245,6 +259,11 @@ impl Costs<'_> {
             }
         }
         let summary = &mut self.summary;
+        if summary.feed_doubted_until > Some(unix_time().as_secs()) {
+            return Err(
+                "routers have vanished together with the peer that told of them".to_owned(),
+            );
+        }
         if summary.frozen.take().is_some() || summary.routers == 0 {
             info!(
                 "IGP costs follow BGP-LS, which has {} routers",
@@ -252,7 +271,8 @@ impl Costs<'_> {
             );
         }
         (summary.routers, summary.roots) = (found.routers, found.roots);
-        summary.doubted_until = None;
+        (summary.known_routers, summary.sources) = (found.known_routers, sources);
+        (summary.doubted_until, summary.feed_doubted_until) = (None, None);
         self.topology = Some(topology);
         Ok(table)
     }

@@ -20,6 +20,7 @@ use super::questions::{Ask, CONNECT_TIME, Nodes};
 
 /// A connection that takes longer has all other nodes try theirs.
 const HEAD_START: Duration = Duration::from_secs(1);
+const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// How long a relay waits for the cache's bytes, and so how long a query may wait for its turn.
 const POLL_TIME: Duration = Duration::from_millis(100);
 /// A relay closes a connection for which the writer no longer asks.
@@ -62,9 +63,28 @@ pub(super) async fn connect(
 }
 
 async fn connect_directly(cache: &str) -> io::Result<TcpStream> {
-    let socket = timeout(CONNECT_TIME, TcpStream::connect(cache)).await??;
+    let socket = timeout(CONNECT_TIME, connect_to_any(cache)).await??;
     socket.set_nodelay(true)?;
     Ok(socket)
+}
+
+/// A silent address does not hide the others of a name (RFC 8305).
+async fn connect_to_any(name: &str) -> io::Result<TcpStream> {
+    let attempts =
+        (0_u32..)
+            .zip(tokio::net::lookup_host(name).await?)
+            .map(|(turn, address)| async move {
+                tokio::time::sleep(turn * ADDRESS_DELAY).await;
+                TcpStream::connect(address).await
+            });
+    let mut attempts = FuturesUnordered::from_iter(attempts);
+    let mut outcome = Err(io::Error::other("the name has no address"));
+    while outcome.is_err()
+        && let Some(next) = attempts.next().await
+    {
+        outcome = next;
+    }
+    outcome
 }
 
 async fn connect_through(nodes: &Nodes, node: &str, cache: &str) -> Option<DuplexStream> {

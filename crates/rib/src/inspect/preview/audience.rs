@@ -282,6 +282,9 @@ impl Audience {
         let Some(rules) = self.rules.as_ref().map(|it| &it[side]) else {
             return Ok(path.attrs.to_vec());
         };
+        if !Family::ALL.into_iter().any(|it| rules.carries(it)) {
+            return Err("the peer would have no session".to_owned());
+        }
         let judged = rules.judge(field.key, &field.row(offer).nlri, &path);
         judged.map_err(|withheld| rules.describe(field.key.family(), withheld))
     }

@@ -84,7 +84,7 @@ impl Preview {
         let is_table_same = leaving.is_empty() && !may_change_table(configs[OLD], configs[NEW]);
         let mut audiences = vec![Audience::new(None)];
         let (mut offsets, mut findings) = (BTreeMap::new(), Findings::default());
-        for (peer, dialects) in sessions.iter().filter(|(it, _)| !leaving.contains(it)) {
+        for (peer, dialects) in sessions {
             let rules = [OLD, NEW].map(|side| {
                 let group = &configs[side].peer(*peer)?.group;
                 Some(Outbound::new(configs[side], group, &dialects[side]))
@@ -99,7 +99,7 @@ impl Preview {
             let both = [&old, &new].map(|it| {
                 (
                     it.fingerprint(),
-                    bgp::Family::UNICAST.map(|family| {
+                    Family::UNICAST.map(|family| {
                         it.own_default_for(*peer, &Key::default_route(family)?)
                             .map(drop)
                     }),
@@ -220,9 +220,13 @@ impl Preview {
                 importers: &self.importers,
                 rankings: self.rankings.cleared(),
             };
+            let turnover = |it: &Findings| it.table().gained + it.table().lost;
+            let before = turnover(&self.findings);
             for (audience, tally) in self.audiences.iter_mut().zip(&mut self.findings.tallies) {
                 audience.count(&mut field, &mut batch.exported, tally);
             }
+            self.findings.changes_topology |=
+                field.key.family() == Family::LinkState && turnover(&self.findings) != before;
             batch.done = end;
             if batch.outcome_bytes + ENTRY_BYTES * batch.exported.len() > REMEMBERED_BYTES {
                 batch.forget();

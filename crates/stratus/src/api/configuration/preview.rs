@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bgp::{Dialect, Family};
+use bgp::{Dialect, Families, Family};
 use config::Config;
 use node::observe::{PeerInfo, SessionInfo};
 use rib::SHARDS;
@@ -43,10 +43,10 @@ impl Api {
         if !aside(is_needed).await? {
             return Ok(None);
         }
-        let (mut sessions, mut leaving) = (Vec::new(), BTreeSet::new());
+        let (mut sessions, mut leaving) = (Vec::<(IpAddr, [Dialect; 2])>::new(), BTreeSet::new());
         let (all, mut filters) = (self.all_peers(TAKEOVER_TIME).await?, BTreeMap::new());
         let map = self.view_again().await?.map;
-        let mut has_routes = false;
+        let (mut has_routes, mut returning) = (false, Vec::new());
         for peer in all {
             let Some(session) = &peer.session else {
                 continue;
@@ -54,10 +54,17 @@ impl Api {
             has_routes |= session.routes > 0;
             let after = match fate([old, new], &peer, session) {
                 Fate::Stays => peer.dialect,
-                Fate::Returns(dialect) => Some(dialect),
+                Fate::Returns(dialect) => {
+                    returning.push(peer.address);
+                    Some(dialect)
+                }
                 Fate::Leaves => {
                     leaving.insert(peer.address);
-                    continue;
+                    // Unless it is removed or disabled, it is meant to have the routes that it loses.
+                    let families = Families::NONE;
+                    new.peer(peer.address)
+                        .and(peer.dialect)
+                        .map(|it| Dialect { families, ..it })
                 }
             };
             sessions.extend((peer.dialect.zip(after)).map(|it| (peer.address, it.into())));
@@ -74,6 +81,16 @@ impl Api {
         let facts = self.outside_facts().await?;
         let missing = Preview::missing_input([old, new], &facts).map(str::to_owned);
         let missing = missing.or_else(|| sessions.iter().find_map(missing_memberships));
+        let missing = missing.or_else(|| {
+            full_range(
+                new,
+                sessions
+                    .iter()
+                    .map(|it| it.0)
+                    .filter(|it| !leaving.contains(it)),
+                &returning,
+            )
+        });
         if let Some(why) = missing.filter(|_| has_routes) {
             return Err(Failure::conflict(why));
         }
@@ -107,7 +124,13 @@ impl Api {
                 "the policies are too slow for any part of the table to be tried in time",
             ));
         }
-        let mut effects = effects(&preview.finish(), tried, old);
+        let findings = preview.finish();
+        if findings.changes_topology && new.learns_igp() {
+            return Err(Failure::conflict(
+                "BGP-LS routes would come or go, and the IGP costs that follow are known only once they have",
+            ));
+        }
+        let mut effects = effects(&findings, tried, old);
         effects.too_much_loss = too_much_loss(&effects, most_loss_percent);
         Ok(Some(effects))
     }
@@ -169,6 +192,30 @@ fn missing_memberships((peer, dialects): &(IpAddr, [Dialect; 2])) -> Option<Stri
     (has && !had).then(|| {
         format!("{peer} would agree to RT-constrain, and has yet to say which targets it wants")
     })
+}
+
+/// Which of the `returning` peers find room in a full range depends on who is first.
+fn full_range(
+    new: &Config,
+    all: impl Iterator<Item = IpAddr>,
+    returning: &[IpAddr],
+) -> Option<String> {
+    let mut counts = BTreeMap::<_, u32>::new();
+    for peer in all.filter_map(|it| new.peer(it)) {
+        *counts.entry(peer.range).or_default() += 1;
+    }
+    returning
+        .iter()
+        .filter_map(|&it| new.peer(it))
+        .find_map(|peer| {
+            let count = counts
+                .get(&peer.range)
+                .filter(|&&it| it > peer.max_sessions)?;
+            Some(format!(
+                "peers of {} are reset, and its `max_sessions` has no room for all {count}",
+                peer.range
+            ))
+        })
 }
 
 fn effects(findings: &Findings, tried_shards: usize, old: &Config) -> Effects {
@@ -238,6 +285,24 @@ fn too_much_loss(effects: &Effects, most_percent: u8) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bug_1275_a_reset_in_a_full_range_cannot_be_previewed() {
+        let config = Config::parse(
+            "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+            group.g.role = 'client'
+            peer = [{ address = '10.0.0.0/24', group = 'g', max_sessions = 2 }]",
+        )
+        .unwrap();
+        let peers = [1, 2, 3].map(|it| IpAddr::from([10, 0, 0, it]));
+        let is_full = |all, reset| {
+            full_range(&config, peers.into_iter().take(all), &peers[..reset]).is_some()
+        };
+        assert_eq!(
+            [is_full(3, 1), is_full(3, 0), is_full(2, 2)],
+            [true, false, false]
+        );
+    }
 
     #[test]
     fn too_much_loss_is_that_of_the_table_or_of_any_one_peer() {

@@ -140,3 +140,24 @@ async fn force_allows_no_loss() {
     let allowed = json!({"allow_loss_percent": 100});
     assert_eq!(refusal(&mut bench, edit, allowed).await, "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn bug_1270_a_client_that_cannot_return_loses_what_it_is_sent() {
+    let mut bench = Bench::running(1).await;
+    bench.connect_peer().await;
+    let edit = (
+        "passive",
+        "default_originate.next_hops = ['10.0.0.1']\npassive",
+    );
+    assert_eq!(refusal(&mut bench, edit, json!({})).await, "");
+    assert_refused(
+        &mut bench,
+        ("65000", "65001"),
+        "192.0.2.7 would lose 1 of its 1",
+    )
+    .await;
+    assert_eq!(
+        refusal(&mut bench, ("'192.0.2.7'", "'192.0.2.8'"), json!({})).await,
+        ""
+    );
+}

@@ -110,6 +110,7 @@ impl Topology {
         summary.routers = reached
             .filter(|it| self.nodes[it.index()].is_router())
             .count() as u32;
+        summary.known_routers = self.nodes.iter().filter(|it| it.is_router()).count() as u32;
         Ok((table, summary))
     }
 
