@@ -12,4 +12,4 @@ forward to the old MAC, and TCP repairs the loss. Open connections follow the MT
 
 **Test.** `new_mac_stops_every_node.py`, also with `CHANGE=mtu`. Both fail at f675947c.
 
-**Left.** An interface that is deleted and created again still ends the process, as its packet sockets are dead.
+An interface that is deleted and created again is [bug 1077](bug-1077-interface-made-anew.md).

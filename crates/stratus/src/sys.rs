@@ -151,6 +151,22 @@ pub(crate) fn bind_to_interface(
     check(unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), len) }).map(drop)
 }
 
+/// The index of a packet socket's interface, or -1 once that has been deleted.
+pub(crate) fn bound_interface(socket: &impl AsRawFd) -> io::Result<i32> {
+    // SAFETY: `sockaddr_ll` is plain data, for which zeros are valid.
+    let mut address: libc::sockaddr_ll = unsafe { mem::zeroed() };
+    let mut len = size_of_val(&address) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `len` bytes, which is the size of `address`.
+    check(unsafe { libc::getsockname(socket.as_raw_fd(), (&raw mut address).cast(), &mut len) })?;
+    Ok(address.sll_ifindex)
+}
+
+/// Makes the file descriptor of `old` one for `new`, in one step for all threads that use it.
+pub(crate) fn replace_socket(old: &socket2::Socket, new: &socket2::Socket) -> io::Result<()> {
+    // SAFETY: both descriptors are open, and stay sockets that their owners close.
+    check(unsafe { libc::dup3(new.as_raw_fd(), old.as_raw_fd(), libc::O_CLOEXEC) }).map(drop)
+}
+
 /// What the kernel says about a network interface.
 #[derive(Clone, Copy)]
 pub(crate) struct Interface {

@@ -25,7 +25,7 @@ struct Bench {
 impl Bench {
     fn new(rules: &Rules) -> Bench {
         let (sender, [worker, forwarder]) = veth();
-        sys::set_fanout_program(&worker.trusted_queue().unwrap(), &rules.program(1)).unwrap();
+        sys::set_fanout_program(&worker.trusted_queue(), &rules.program(1)).unwrap();
         let now = Instant::now();
         Bench {
             sender,
@@ -179,7 +179,7 @@ fn a_trusted_segment_of_an_own_slot_goes_to_the_group_that_has_the_slot() {
         handed_on: Vec::new(),
         ..rules(40)
     };
-    sys::set_fanout_program(&steering.trusted_queue().unwrap(), &rules.program(1)).unwrap();
+    sys::set_fanout_program(&steering.trusted_queue(), &rules.program(1)).unwrap();
     for peer in (0..40).map(scattered) {
         let head = [
             &[0; 10][..],
@@ -417,7 +417,7 @@ fn any_number_of_peers_gets_through_and_few_others_do() {
     let mut bench = Bench::new(&rules(0));
     // Of a thousand strangers, and of a thousand segments from a peer's address and another port.
     for (peers, most_let_in) in [(0, 0), (60, 3), (1260, 40), (5000, 400), (100_000, 1000)] {
-        let (rules, socket) = (rules(peers), bench.worker.trusted_queue().unwrap());
+        let (rules, socket) = (rules(peers), bench.worker.trusted_queue());
         sys::set_fanout_program(&socket, &rules.program(peers)).unwrap();
         for peer in (0..peers)
             .step_by(1 + peers as usize / 1000 * 2)

@@ -3,13 +3,13 @@
 //! Frames carry a vnet header, so that one frame can hold 64 KB and leave its checksum to the card.
 //! They move in batches, and outgoing ones are gathered straight from the chunks that sessions share.
 
+mod attachment;
 mod outbox;
 mod senders;
 
 use std::{
     io::{self, ErrorKind},
     ops::Range,
-    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -17,13 +17,13 @@ use std::{
     time::Instant,
 };
 
-use anyhow::bail;
-use mio::{Interest, Registry, Token, unix::SourceFd};
+use mio::{Registry, Token};
 use socket2::Socket;
 use tracing::warn;
 use wire::Outgoing;
 
 use self::{
+    attachment::Attachment,
     outbox::{Outbox, RETRY},
     senders::Senders,
 };
@@ -39,7 +39,7 @@ const BYTES_PER_TURN: usize = 2 << 20;
 /// Where the frames of all a node's sessions wait.
 struct Card {
     /// Those of the sender threads by their numbers, and then the workers'.
-    sockets: Vec<Socket>,
+    sockets: Vec<Arc<Socket>>,
     /// What the sender threads have yet to give those.
     queued_bytes: AtomicUsize,
 }
@@ -50,6 +50,7 @@ pub(crate) struct PacketSocket {
     outbox: Outbox,
     inlets: Vec<Inlet>,
     interface: sys::Interface,
+    attachment: Arc<Attachment>,
     /// Room for a batch of frames. It grows if BIG TCP turns out to be on.
     buffer: Vec<u8>,
     /// If it sends for sessions, with the numbers of its sender threads.
@@ -61,38 +62,44 @@ impl PacketSocket {
     /// Opens the queues of steering and of the forwarder, and those of so many groups of sessions.
     pub(crate) fn open(name: &str, groups: usize) -> anyhow::Result<([Self; 2], Vec<Self>)> {
         let (interface, mut inlets) = queues::open(name, groups)?;
+        // A signed burst is more than one sender carries.
+        let threads = if groups <= 1 { 2 } else { 1 };
+        let own = (0..threads * groups.max(1))
+            .map(|_| queues::open_sender(interface.index).map(Arc::new));
+        let own = own.collect::<io::Result<Vec<_>>>()?;
+        let queues = inlets.iter().map(|it| it.socket.clone()).collect();
+        let attachment = Arc::new(Attachment::new(name, queues, own.clone()));
         let groups = inlets.split_off(Queue::ALL.len()).into_iter();
         let (forwarder, worker) = inlets
             .into_iter()
             .partition(|it| it.queue == Queue::Forwarder);
         let reader = |inlets: Vec<Inlet>, sender| {
             let sender = inlets.iter().find(|inlet| inlet.queue == sender);
-            io::Result::Ok(Self {
-                outbox: Outbox::new(&sender.expect("every queue is open").socket, name)?,
+            Self {
+                outbox: Outbox::new(&sender.expect("every queue is open").socket, name),
                 inlets,
                 interface,
+                attachment: attachment.clone(),
                 buffer: vec![0; wire::MAX_FRAME_BYTES * BATCH],
 
                 card: None,
                 senders: None,
-            })
+            }
         };
-        let groups = groups.map(|inlet| reader(vec![inlet], Queue::Sessions));
-        let mut groups = groups.collect::<io::Result<Vec<_>>>()?;
+        let mut groups = Vec::from_iter(groups.map(|inlet| reader(vec![inlet], Queue::Sessions)));
         let mut both = [
-            reader(worker, Queue::Sessions)?,
-            reader(forwarder, Queue::Forwarder)?,
+            reader(worker, Queue::Sessions),
+            reader(forwarder, Queue::Forwarder),
         ];
         let senders = match groups.is_empty() {
             true => &mut both[..1],
             false => &mut groups,
         };
-        // A signed burst is more than one sender carries.
-        let threads = if senders.len() == 1 { 2 } else { 1 };
-        let own = (0..threads * senders.len()).map(|_| queues::open_sender(interface.index));
-        let card = own.chain(senders.iter().map(Self::trusted_queue));
+        let card = own
+            .into_iter()
+            .chain(senders.iter().map(Self::trusted_queue));
         let card = Arc::new(Card {
-            sockets: card.collect::<io::Result<_>>()?,
+            sockets: card.collect(),
             queued_bytes: AtomicUsize::new(0),
         });
         for (group, it) in senders.iter_mut().enumerate() {
@@ -137,23 +144,25 @@ impl PacketSocket {
     }
 
     /// Another handle on its queue for trusted connections.
-    pub(crate) fn trusted_queue(&self) -> io::Result<Socket> {
-        self.outbox.socket.try_clone()
+    pub(crate) fn trusted_queue(&self) -> Arc<Socket> {
+        self.outbox.socket.clone()
     }
 
     /// Another that reads nothing, and shares this one's room in the card.
-    pub(crate) fn sender(&self) -> io::Result<Self> {
-        Ok(Self {
-            outbox: self.outbox.twin()?,
+    pub(crate) fn sender(&self) -> Self {
+        Self {
+            outbox: self.outbox.twin(),
+            attachment: self.attachment.clone(),
             inlets: Vec::new(),
             interface: self.interface,
             buffer: Vec::new(),
 
             card: None,
             senders: None,
-        })
+        }
     }
 
+    #[cfg(test)]
     pub(crate) fn index(&self) -> i32 {
         self.interface.index
     }
@@ -166,29 +175,20 @@ impl PacketSocket {
         u16::try_from(self.interface.mtu).unwrap_or(u16::MAX)
     }
 
-    /// Reads the interface's MAC and MTU again, and returns whether it is up and has a carrier. It is
-    /// an error if it has been deleted and made anew, as the sockets were bound to the old one.
-    pub(crate) fn poll_interface(&mut self) -> anyhow::Result<bool> {
+    /// Reads the interface's MAC and MTU again, and returns whether it is up, has a carrier, and has
+    /// the node's sockets.
+    pub(crate) fn poll_interface(&mut self) -> io::Result<bool> {
         let Ok(now) = sys::interface(&self.outbox.socket, &self.outbox.interface_name) else {
             return Ok(false);
         };
-        if now.index != self.interface.index {
-            bail!(
-                "interface {} was replaced; start the node again",
-                self.outbox.interface_name
-            );
-        }
         self.interface = now;
-        Ok(now.running)
+        Ok(now.running && self.attachment.follow(now.index)?)
     }
 
     /// Takes one token for each queue, from `first` on.
     pub(crate) fn register(&self, registry: &Registry, first: Token) -> io::Result<()> {
-        for (inlet, token) in self.inlets.iter().zip(first.0..) {
-            let fd = inlet.socket.as_raw_fd();
-            registry.register(&mut SourceFd(&fd), Token(token), Interest::READABLE)?;
-        }
-        Ok(())
+        let queues = self.inlets.iter().map(|it| it.socket.clone());
+        self.attachment.register(registry, first, queues.collect())
     }
 
     /// `number` counts from the first token.
@@ -405,7 +405,7 @@ pub(crate) mod tests {
         let narrow = "qdisc add dev vb root tbf rate 80kbit burst 2kb limit 10mb";
         let status = Command::new("tc").args(narrow.split(' ')).status();
         assert!(status.unwrap().success());
-        let taken = flood(&mut forwarder.sender().unwrap()) + flood(&mut forwarder);
+        let taken = flood(&mut forwarder.sender()) + flood(&mut forwarder);
         let most = node::Forwarder::MOST_BYTES_IN_CARD;
         assert!((most / 4..=most).contains(&taken), "{taken}");
     }
@@ -430,6 +430,38 @@ pub(crate) mod tests {
             assert_eq!(found.1, has_refused);
         }
         assert_eq!(forwarder.poll_card(), None);
+    }
+
+    #[test]
+    fn the_sockets_follow_an_interface_that_is_created_again() {
+        if run_in_namespace("that_is_created_again") {
+            return;
+        }
+        let (mut a, [mut b, forwarder]) = veth();
+        let (mut poll, mut forwarded) = (mio::Poll::new().unwrap(), forwarder.sender());
+        b.register(poll.registry(), Token(0)).unwrap();
+        let mut is_woken = || {
+            let mut events = mio::Events::with_capacity(64);
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            !events.is_empty()
+        };
+        // The second time it has the index that it had before.
+        for mark in 1..3 {
+            ip("link delete vb");
+            assert!(!b.poll_interface().unwrap());
+            ip("link add vb index 77 up type veth peer name va");
+            ip("link set va up");
+            await_carrier(&mut a, true);
+            await_carrier(&mut b, true);
+            await_first_frame(&mut a, &mut b);
+            await_first_frame(&mut forwarded, &mut a);
+            is_woken();
+            send(&mut a, [frame(b.mac(), mark, 40)].into_iter());
+            assert!(is_woken());
+            let sender = &b.card.as_ref().unwrap().0.sockets[0];
+            sender.send(&frame(a.mac(), mark, 40).to_vec()).unwrap();
+            assert!(marks(&mut b).contains(&mark) && marks(&mut a).contains(&mark));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind, IoSlice},
     ops::Range,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -20,7 +21,7 @@ const MAX_UNSENT: usize = 4096;
 pub(super) const RETRY: Duration = Duration::from_micros(200);
 
 pub(super) struct Outbox {
-    pub(super) socket: Socket,
+    pub(super) socket: Arc<Socket>,
     pub(super) interface_name: String,
     /// Each with the time at which the node's lease allowed it.
     waiting: VecDeque<(Instant, Outgoing)>,
@@ -33,20 +34,20 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(socket: &Socket, interface_name: &str) -> io::Result<Outbox> {
-        Ok(Outbox {
-            socket: socket.try_clone()?,
+    pub(super) fn new(socket: &Arc<Socket>, interface_name: &str) -> Outbox {
+        Outbox {
+            socket: socket.clone(),
             interface_name: interface_name.to_owned(),
             waiting: VecDeque::new(),
             batch: Batch::default(),
             unsent: 0..0,
             allowed_at: Instant::now(),
             has_refused: false,
-        })
+        }
     }
 
     /// An empty one that shares this one's room in the card.
-    pub(super) fn twin(&self) -> io::Result<Outbox> {
+    pub(super) fn twin(&self) -> Outbox {
         Outbox::new(&self.socket, &self.interface_name)
     }
 

@@ -147,7 +147,7 @@ impl Sender {
         interface_name: &str,
         clock: fn() -> Instant,
     ) -> io::Result<Sender> {
-        let outbox = Outbox::new(&card.sockets[number], interface_name)?;
+        let outbox = Outbox::new(&card.sockets[number], interface_name);
         let (jobs, queue) = mpsc::sync_channel(MOST_JOBS);
         let progress = Arc::<Progress>::default();
         let sender = Sender {

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -21,7 +22,7 @@ use crate::{
 const OVERFLOW_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// `trusted` are the sockets of the queues for trusted connections. Returns where to send each spec.
-pub(crate) fn start(trusted: Vec<Socket>, groups: usize) -> io::Result<Mailbox<FilterSpec>> {
+pub(crate) fn start(trusted: Vec<Arc<Socket>>, groups: usize) -> io::Result<Mailbox<FilterSpec>> {
     let mut reactor = Reactor::<FilterSpec>::new("filter")?;
     let mailbox = reactor.mailbox();
     spawn("filter", move || {

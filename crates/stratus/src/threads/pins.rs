@@ -19,7 +19,7 @@ use wire::Mac;
 
 use crate::{
     reactor::{Mailbox, Reactor},
-    spawn,
+    spawn, sys,
 };
 
 /// The kernel forgets the entries of an interface that is set down, however briefly.
@@ -44,8 +44,8 @@ pub(crate) fn with_failure(mut stats: Stats) -> Stats {
     stats
 }
 
-/// Returns where to send all the pins of the interface with this index, whenever they change.
-pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
+/// Returns where to send all the pins of the interface with this name, whenever they change.
+pub(crate) fn start(interface: String) -> io::Result<Mailbox<Pins>> {
     let mut reactor = Reactor::<Pins>::new("pins")?;
     let mailbox = reactor.mailbox();
     spawn("pins", move || {
@@ -56,7 +56,7 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
                 reactor.wait(next, &mut inbox)?;
             }
             pins = inbox.drain(..).next_back().unwrap_or(pins);
-            let outcome = set(interface, &pins);
+            let outcome = index_of(&interface).and_then(|index| set(index, &pins));
             next = needs_check(&pins, &outcome).then(|| Instant::now() + CHECK_INTERVAL);
             let failure = outcome.err().filter(|_| !pins.is_empty());
             let had_failed = HAS_FAILED.swap(failure.is_some(), Ordering::Relaxed);
@@ -69,6 +69,11 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
         }
     })?;
     Ok(mailbox)
+}
+
+/// An interface that is deleted and created again gets another.
+fn index_of(interface: &str) -> io::Result<i32> {
+    Ok(sys::interface(&Socket::new(Domain::IPV4, Type::DGRAM, None)?, interface)?.index)
 }
 
 /// A pin that could not be removed may be a wrong one, and the kernel would keep it for ever.
@@ -246,7 +251,7 @@ mod tests {
         if run_in_namespace("whose_kernel_refuses_its_pins") {
             return;
         }
-        let mailbox = start(i32::MAX).unwrap();
+        let mailbox = start("missing".to_owned()).unwrap();
         for pins in [vec![([192, 0, 2, 1].into(), Mac([4; 6]))], Vec::new()] {
             let (is_refused, give_up_at) = (!pins.is_empty(), Instant::now() + INHERITED_FOR);
             mailbox.send(pins);
@@ -265,7 +270,7 @@ mod tests {
         let (_stranger, [node, _]) = veth();
         let router = IpAddr::from([192, 0, 2, 1]);
         set(node.index(), &[(router, Mac([4; 6]))]).unwrap();
-        let mailbox = start(node.index()).unwrap();
+        let mailbox = start("vb".to_owned()).unwrap();
         std::thread::sleep(Duration::from_millis(300));
         assert_eq!(table(), ["04"]);
         mailbox.send(vec![(router, Mac([2; 6]))]);

@@ -13,7 +13,7 @@ use cluster::NodeId;
 use config::Config;
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Ask;
 use crate::api::Api;
@@ -67,7 +67,11 @@ async fn pass_on(api: &Api, order: &Order) -> io::Result<Infallible> {
     // To tokio it is a source of datagrams like any other.
     let (socket, mut frame) = (UdpSocket::from_std(socket.into())?, [0; FRAME_BYTES]);
     loop {
-        socket.readable().await?;
+        while timeout(REOPEN_AFTER, socket.readable()).await.is_err() {
+            if crate::sys::bound_interface(&socket)? < 0 {
+                return Err(io::Error::other("the interface was deleted"));
+            }
+        }
         let (mut frames, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES {
             match socket.try_recv(&mut frame) {
