@@ -125,6 +125,8 @@ pub struct PathEvidence {
     pub probes_pass: Option<bool>,
     /// A silent peer has lately been heard once this node's ingress had failed over.
     pub failover_helped: bool,
+    /// Its route for the service address may not have crossed the fabric yet.
+    pub route_is_new: bool,
     /// It owns sessions with peers beyond a router.
     pub has_peers: bool,
     /// Since its path was last found faulty, one of those has acknowledged bytes that took no detour.

@@ -177,6 +177,20 @@ fn the_last_rack_stays_if_peers_were_heard_only_without_the_others() {
     world.wait("its exit", ms(10_000), |it| it.status(0).drained);
 }
 
+#[test]
+fn the_last_rack_stays_until_the_route_of_another_has_crossed_the_fabric() {
+    let mut world = World::new(3, 1075);
+    world.file.doors = 0;
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    (1..3).for_each(|node| world.process(node).worker.health.evidence.route_is_new = true);
+    world.run(ms(1000));
+    assert!(!world.status(1).redundancy.degraded);
+    assert_first_is_needed(&mut world, "might have no route to the cluster");
+    world.process(1).worker.health.evidence.route_is_new = false;
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
 fn racks(seed: u64) -> World {
     let mut world = World::new(3, seed);
     world.file.doors = 0;

@@ -37,6 +37,8 @@ pub(super) struct Forecast {
     entrances: Vec<[Grade; 3]>,
     /// Likewise, of the copies of each slot. Any of them can send for its sessions.
     senders: Vec<[Grade; 3]>,
+    /// By IP version: whether a sound node that may be given work has a route that has crossed the fabric.
+    has_route: [bool; 2],
     /// The most that each node that takes work would hold, also on the way there.
     peaks: BTreeMap<NodeId, RouteBytes>,
 }
@@ -91,7 +93,13 @@ impl Forecast {
         let entrances = (entrances.into_iter()).map(|it| [0, 1, 2].map(|at| it[at].min(sound[at])));
         let senders =
             (map.slots.iter()).map(|it| best(&mut it.copies()).map(|it| it.min(Grade::Sends)));
+        let has_route = [0, 1].map(|ip| {
+            let has_crossed =
+                |it: &NodeId| layout.is_active(*it) && !reports.grades(*it)[ip].route_is_new;
+            best(&mut map.in_service().filter(has_crossed))[ip] == Grade::SendsAndReceives
+        });
         Some(Forecast {
+            has_route,
             best: sound,
             entrances: entrances.collect(),
             senders: senders.collect(),
@@ -159,7 +167,17 @@ impl Forecast {
         {
             return Some(format!("sessions might end, as {doubt}"));
         }
-        (self.lost_way(before)).or_else(|| self.lack_of_room(before, map, reports, stage))
+        (self.lost_way(before))
+            .or_else(|| self.lost_route(before))
+            .or_else(|| self.lack_of_room(before, map, reports, stage))
+    }
+
+    fn lost_route(&self, before: &Forecast) -> Option<String> {
+        let peers = PEERS[(0..2).find(|&ip| before.has_route[ip] && !self.has_route[ip])?];
+        Some(format!(
+            "{peers} might have no route to the cluster, as the other nodes have only just announced \
+             theirs; wait until a peer's packet follows one, or for about 30 s"
+        ))
     }
 
     fn lost_way(&self, before: &Forecast) -> Option<String> {

@@ -36,6 +36,8 @@ pub(crate) struct Grades {
     pub(crate) trusted: Grade,
     /// Silent peers have lately been heard without its ingress.
     pub(crate) failover_helped: bool,
+    /// Its route for the service address may not have crossed the fabric yet.
+    pub(crate) route_is_new: bool,
 }
 
 /// Why nobody can say which nodes reach the peers of an IP version.
@@ -54,6 +56,7 @@ impl Grades {
         probed: Grade::SendsAndReceives,
         trusted: Grade::SendsAndReceives,
         failover_helped: false,
+        route_is_new: false,
     };
 
     pub(crate) fn is_unproven(self) -> bool {
@@ -88,6 +91,7 @@ impl Grades {
             probed,
             trusted,
             failover_helped: evidence.failover_helped,
+            route_is_new: evidence.route_is_new,
         }
     }
 }

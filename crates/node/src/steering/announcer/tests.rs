@@ -313,3 +313,31 @@ fn a_change_to_link_steering_ends_the_session() {
     assert!(!rack.pass(0).pass(1000).connected);
     assert_eq!(rack.notifications, [(6, 6)]);
 }
+
+#[test]
+fn a_route_is_new_until_a_packet_follows_it_or_no_router_can_still_hold_it_back() {
+    let mut rack = Rack::new();
+    let is_new_in = |rack: &mut Rack, seconds| {
+        (rack.announcer).is_route_new(0, rack.now + Duration::from_secs(seconds))
+    };
+    assert!(!is_new_in(rack.open(65200, 3), 0));
+    rack.map.slots.push(cluster::Slot {
+        born: Default::default(),
+        owner: NodeId::of("b"),
+        epoch: Default::default(),
+        standbys: Vec::new(),
+        joiners: Vec::new(),
+        lagging: None,
+        reserves: Vec::new(),
+        content: cluster::Content::Sessions,
+        content_since: Default::default(),
+    });
+    rack.node("a").draining = true;
+    rack.pass(10).announcer.confirm([true; 2]);
+    assert!(is_new_in(&mut rack, 60));
+    rack.node("a").draining = false;
+    rack.pass(10).announcer.confirm([false, true]);
+    assert!(is_new_in(&mut rack, 30) && !is_new_in(&mut rack, 31));
+    rack.announcer.confirm([true, false]);
+    assert!(!is_new_in(rack.pass(10), 0));
+}

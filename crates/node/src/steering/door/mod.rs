@@ -53,6 +53,8 @@ const FILTERED_PEERS_PER_TICK: usize = 2_000;
 
 pub(crate) struct Door {
     pub(crate) directory: Directory,
+    /// By IP version: a session's segment has come from the link since steering last looked.
+    pub(super) has_arrivals: [bool; 2],
     filter_age_ticks: usize,
     admission: Admission,
     noise: Noise,
@@ -73,6 +75,7 @@ impl Door {
     pub(crate) fn new(view: &View, now: Instant) -> Door {
         Door {
             directory: Directory::new(view.config.clone()),
+            has_arrivals: [false; 2],
             filter_age_ticks: 0,
             admission: Admission::new(view.map.generation, now),
             noise: Noise::new(now),
@@ -151,6 +154,9 @@ impl Door {
         let is_syn = packet.is_some_and(|packet| packet.segment.is_syn());
         let segment = packet.map(|packet| &packet.segment).filter(|_| !is_syn);
         let is_trusted = segment.is_some_and(|it| self.directory.trusts(Flow::new(it.dst, it.src)));
+        if is_trusted && matches!(via, Via::Link) {
+            self.has_arrivals[usize::from(peer.is_ipv6())] = true;
+        }
         let is_forwarded = is_trusted && owner != view.me;
         if let Some(Packet { segment, .. }) =
             packet.filter(|it| is_forwarded && ReplayBuffer::admits(it, &view.config))
