@@ -6,11 +6,12 @@
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind, Read, Write},
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::Instant,
 };
 
 use config::Secret;
+use ipnet::Ipv4Net;
 use mio::{Interest, Registry, Token, net::TcpStream};
 use node::{BfdOrder, UplinkNews, UplinkOrder, Worker};
 use socket2::{Domain, Socket, Type};
@@ -107,7 +108,13 @@ impl Connection {
     fn read(&mut self, report: &mut impl FnMut(UplinkNews<'_>)) -> io::Result<()> {
         if !self.open && self.socket.peer_addr().is_ok() {
             self.open = true;
-            report(UplinkNews::Connected(self.socket.local_addr()?.ip()));
+            let own = self.socket.local_addr()?.ip();
+            report(UplinkNews::Connected(own));
+            if let IpAddr::V4(own) = own
+                && let Some(subnet) = subnet_of(own)
+            {
+                report(UplinkNews::Subnet(subnet.into()));
+            }
         }
         if !self.open {
             let error = self.socket.take_error()?;
@@ -135,6 +142,22 @@ fn connect(router: IpAddr, password: Option<&Secret>) -> io::Result<TcpStream> {
     }
 }
 
+/// Asks the kernel which addresses around `own` it reaches without a router. Reading the netmask
+/// would wait for a lock that any program on the machine can hold.
+fn subnet_of(own: Ipv4Addr) -> Option<Ipv4Net> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).ok()?;
+    socket.set_broadcast(true).ok()?;
+    sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_DONTROUTE, 1).ok()?;
+    let is_host_bit = |bit: &u8| {
+        let other = Ipv4Addr::from_bits(own.to_bits() ^ 1 << bit);
+        socket
+            .connect(&SocketAddr::from((other, BGP_PORT)).into())
+            .is_ok()
+    };
+    let host_bits = (0..32).take_while(is_host_bit).count() as u8;
+    Some(Ipv4Net::new(own, 32 - host_bits).ok()?.trunc())
+}
+
 /// A socket that does not block, and sends as a routing protocol should.
 pub(crate) fn socket_towards(router: IpAddr, kind: Type) -> io::Result<Socket> {
     let domain = Domain::for_address(SocketAddr::new(router, 0));
@@ -147,4 +170,19 @@ pub(crate) fn socket_towards(router: IpAddr, kind: Type) -> io::Result<Socket> {
         socket.set_tclass_v6(NETWORK_CONTROL)?;
     }
     Ok(socket)
+}
+
+#[test]
+fn the_subnet_of_an_address_ends_where_a_router_is_needed() {
+    use crate::packets::tests::{ip, run_in_namespace, veth};
+    if run_in_namespace("ends_where_a_router_is_needed") {
+        return;
+    }
+    let _sockets = veth();
+    ip("address add 192.0.2.126/26 dev vb");
+    ip("route add default via 192.0.2.65");
+    assert_eq!(
+        subnet_of([192, 0, 2, 126].into()),
+        "192.0.2.64/26".parse().ok()
+    );
 }

@@ -1,6 +1,6 @@
-//! The ICMP and ICMPv6 that a BGP speaker needs: echo, "too big", and the message that wakes a peer.
+//! The ICMP and ICMPv6 that a BGP speaker needs: echo, "too big", redirects, and the message that wakes a peer.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use crate::frame::{Frame, Hop, field};
 use crate::ip::{self, Datagram, Header};
@@ -12,6 +12,8 @@ const V4_ECHO_REPLY: u8 = 0;
 const V4_UNREACHABLE: u8 = 3;
 const V4_HOST_UNREACHABLE: u8 = 1;
 const V4_FRAGMENTATION_NEEDED: u8 = 4;
+const V4_REDIRECT: u8 = 5;
+const V4_FOR_HOST: u8 = 1;
 pub(crate) const V4_ECHO: u8 = 8;
 const V6_UNREACHABLE: u8 = 1;
 const V6_NO_ROUTE: u8 = 0;
@@ -104,7 +106,14 @@ pub(crate) fn unreachable(hop: Hop, local: SocketAddr, remote: SocketAddr, seq: 
         SocketAddr::V4(_) => [V4_UNREACHABLE, V4_HOST_UNREACHABLE],
         SocketAddr::V6(_) => [V6_UNREACHABLE, V6_NO_ROUTE],
     };
-    error(hop, [kind, code, 0, 0, 0, 0, 0, 0], local, remote, seq)
+    error(
+        hop,
+        local.ip(),
+        [kind, code, 0, 0, 0, 0, 0, 0],
+        local,
+        remote,
+        seq,
+    )
 }
 
 /// Tells `remote` that its segment at `seq` did not fit a path of `mtu`.
@@ -120,10 +129,55 @@ pub(crate) fn too_big(
         SocketAddr::V6(_) => [V6_TOO_BIG, 0],
     };
     let [high, low] = mtu.to_be_bytes();
-    error(hop, [kind, code, 0, 0, 0, 0, high, low], local, remote, seq)
+    error(
+        hop,
+        local.ip(),
+        [kind, code, 0, 0, 0, 0, high, low],
+        local,
+        remote,
+        seq,
+    )
 }
 
-fn error(hop: Hop, head: [u8; 8], local: SocketAddr, remote: SocketAddr, seq: u32) -> Frame {
+/// Tells `remote`, whose first hop towards `local` is `own`, to use `gateway` instead.
+///
+/// A stateful firewall passes only the first, which quotes the connection. But Linux ignores that one
+/// until the connection has used the present first hop, so the second quotes a packet of no socket.
+pub(crate) fn redirects(
+    hop: Hop,
+    [own, gateway]: [Ipv4Addr; 2],
+    local: SocketAddr,
+    remote: SocketAddr,
+    seq: u32,
+) -> [Frame; 2] {
+    let [a, b, c, d] = gateway.octets();
+    let head = [V4_REDIRECT, V4_FOR_HOST, 0, 0, a, b, c, d];
+    let quoted = Header {
+        src: remote.ip(),
+        dst: local.ip(),
+        protocol: ip::ICMP_V4,
+        ttl: TTL,
+    };
+    let echo_reply = [V4_ECHO_REPLY, 0, 0xff, 0xff, 0, 0, 0, 0];
+    [
+        error(hop, own.into(), head, local, remote, seq),
+        frame(
+            hop,
+            own.into(),
+            remote.ip(),
+            &[&head, &quoted.encode(8), &echo_reply],
+        ),
+    ]
+}
+
+fn error(
+    hop: Hop,
+    from: IpAddr,
+    head: [u8; 8],
+    local: SocketAddr,
+    remote: SocketAddr,
+    seq: u32,
+) -> Frame {
     let quoted = Header {
         src: remote.ip(),
         dst: local.ip(),
@@ -137,5 +191,5 @@ fn error(hop: Hop, head: [u8; 8], local: SocketAddr, remote: SocketAddr, seq: u3
         &local.port().to_be_bytes(),
         &seq.to_be_bytes(),
     ];
-    frame(hop, local.ip(), remote.ip(), &parts)
+    frame(hop, from, remote.ip(), &parts)
 }

@@ -348,6 +348,34 @@ impl Port {
         }
     }
 
+    /// Whether this is the MAC of a gateway.
+    pub fn is_gateway(&self, mac: Mac) -> bool {
+        self.gateways().any(|it| it.mac == Some(mac))
+    }
+
+    /// The ICMP messages that send an IPv4 peer to our gateway, if its first hop is this node's `own` address.
+    pub fn redirects(
+        &self,
+        own: IpAddr,
+        local: SocketAddr,
+        remote: SocketAddr,
+        next_seq: u32,
+    ) -> Option<[Frame; 2]> {
+        let mac = self.neighbours.gateway_mac(remote.ip())?;
+        let is_used = |it: &GatewayState| it.address.is_ipv4() && it.mac == Some(mac);
+        let (IpAddr::V4(own), IpAddr::V4(gateway)) = (own, self.gateways().find(is_used)?.address)
+        else {
+            return None;
+        };
+        Some(icmp::redirects(
+            self.hop_to(mac),
+            [own, gateway],
+            local,
+            remote,
+            next_seq,
+        ))
+    }
+
     fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Outgoing>, now: Instant) -> Option<Hop> {
         let (next_hop, ask) = self.neighbours.route(peer, now);
         if ask {

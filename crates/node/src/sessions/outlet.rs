@@ -9,12 +9,14 @@ use wire::{Interface, Outgoing, Port};
 
 use crate::bus::messages::{ToSteering, Ways};
 use crate::bus::{Address, Bus};
+use crate::rack_peers::RackPeers;
 use crate::segments::{Outbound, TTL, layout};
 use crate::view::View;
 
 pub(super) struct Outlet {
     /// It holds no door, and asks for no gateway.
     pub(super) port: Port,
+    pub(super) rack_peers: RackPeers,
     ways: Ways,
     wakes_peers: bool,
     /// Emptied after every step, which bounds what is put in.
@@ -25,6 +27,7 @@ impl Outlet {
     pub(super) fn new(interface: Interface, view: &View) -> Outlet {
         Outlet {
             port: Port::new(layout(interface.mac, Vec::new(), &view.config)),
+            rack_peers: RackPeers::default(),
             ways: Ways {
                 interface,
                 ..Ways::default()
@@ -43,8 +46,16 @@ impl Outlet {
     }
 
     pub(super) fn handle_ways(&mut self, ways: Ways, view: &View) {
+        self.rack_peers.subnet = ways.subnet;
         self.ways = ways;
         self.follow(view);
+    }
+
+    pub(super) fn report_rack_peers(&mut self, bus: &mut Bus) {
+        let arrivals = self.rack_peers.take();
+        if !arrivals.is_empty() && bus.has_room(Address::Steering) {
+            bus.tell_steering(ToSteering::RackPeers(arrivals));
+        }
     }
 
     /// Whether this node knows that its way to `peer` is down.

@@ -12,6 +12,7 @@ use bgp::{
     Notification, Open, Origin, Prefix,
 };
 use config::Secret;
+use ipnet::IpNet;
 use tracing::{debug, info, warn};
 
 use super::liveness::BfdOrder;
@@ -42,6 +43,8 @@ pub enum UplinkOrder {
 pub enum UplinkNews<'a> {
     /// It is open, from this address of ours.
     Connected(IpAddr),
+    /// That address is of IPv4, and in this subnet.
+    Subnet(IpNet),
     /// These bytes arrived.
     Received(&'a [u8]),
     /// It could not be opened, or has ended, for this reason.
@@ -87,6 +90,7 @@ pub(super) struct Uplink {
     heard: Option<Instant>,
     /// That of the last connection, which is the route's next hop.
     pub(super) own_address: Option<IpAddr>,
+    pub(super) subnet: Option<IpNet>,
     dialect: Dialect,
     /// Less than one message.
     input: Vec<u8>,
@@ -104,6 +108,7 @@ impl Uplink {
             keepalive_at: now,
             heard,
             own_address: None,
+            subnet: None,
             dialect: Dialect::default(),
             input: Vec::new(),
             last_failure: String::new(),
@@ -130,6 +135,7 @@ impl Uplink {
                 self.timer = now + HOLD_TIME;
                 self.send(self.open().encode(), out);
             }
+            (UplinkNews::Subnet(subnet), _) => self.subnet = Some(subnet),
             (UplinkNews::Received(bytes), _) => {
                 self.input.extend_from_slice(bytes);
                 if let Err(notification) = self.read(out, now) {
@@ -279,6 +285,7 @@ impl Uplink {
         *self = Uplink {
             password: self.password.take(),
             own_address: self.own_address,
+            subnet: self.subnet,
             last_failure: reason.to_owned(),
             ..Uplink::new(
                 self.terms,

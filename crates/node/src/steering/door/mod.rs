@@ -35,6 +35,7 @@ use super::probes::Probe;
 use super::relay::Relayed;
 use crate::clock::DETOUR_TIME;
 use crate::directory::{Directory, Flow};
+use crate::rack_peers::{Arrival, RackPeers};
 use crate::replay_buffer::ReplayBuffer;
 use crate::segments::{self, BGP_PORT, TTL, Via, layout, password, tcp_settings};
 use crate::view::{self, View};
@@ -53,8 +54,9 @@ const FILTERED_PEERS_PER_TICK: usize = 2_000;
 
 pub(crate) struct Door {
     pub(crate) directory: Directory,
-    /// By IP version: a session's segment has come from the link since steering last looked.
+    /// By IP version: a session's segment has come from beyond this subnet since steering last looked.
     pub(super) has_arrivals: [bool; 2],
+    pub(super) rack_peers: RackPeers,
     filter_age_ticks: usize,
     admission: Admission,
     noise: Noise,
@@ -76,6 +78,7 @@ impl Door {
         Door {
             directory: Directory::new(view.config.clone()),
             has_arrivals: [false; 2],
+            rack_peers: RackPeers::default(),
             filter_age_ticks: 0,
             admission: Admission::new(view.map.generation, now),
             noise: Noise::new(now),
@@ -154,7 +157,11 @@ impl Door {
         let is_syn = packet.is_some_and(|packet| packet.segment.is_syn());
         let segment = packet.map(|packet| &packet.segment).filter(|_| !is_syn);
         let is_trusted = segment.is_some_and(|it| self.directory.trusts(Flow::new(it.dst, it.src)));
-        if is_trusted && matches!(via, Via::Link) {
+        if let Some(packet) = packet.filter(|_| is_trusted && matches!(via, Via::Link))
+            && !self
+                .rack_peers
+                .note(packet, |mac| self.port.is_gateway(mac))
+        {
             self.has_arrivals[usize::from(peer.is_ipv6())] = true;
         }
         let is_forwarded = is_trusted && owner != view.me;
@@ -268,6 +275,11 @@ impl Door {
     pub(crate) fn send_udp(&mut self, peer: IpAddr, ports: [u16; 2], body: &[u8], now: Instant) {
         self.port
             .send_udp(peer, ports, body, &mut self.outgoing, now);
+    }
+
+    pub(crate) fn redirect(&mut self, own: IpAddr, to: Arrival) {
+        let frames = self.port.redirects(own, to.local, to.remote, to.next_seq);
+        (self.outgoing).extend(frames.into_iter().flatten().map(Outgoing::Frame));
     }
 
     pub(crate) fn ask_for(&mut self, peer: IpAddr, now: Instant) {
