@@ -77,6 +77,25 @@ fn defaults_and_longest_matches() {
 }
 
 #[test]
+fn an_ingress_address_is_no_nodes_own() {
+    for key in [
+        "",
+        "second_address = '198.18.0.9:7179'",
+        "api = '198.18.0.9:7180'",
+        "gateways = ['198.18.0.9']",
+    ] {
+        let door = if key.is_empty() {
+            "192.0.2.10"
+        } else {
+            "198.18.0.9"
+        };
+        let text = BASE.replace("[[node]]", &format!("doors = ['{door}']\n[[node]]\n{key}"));
+        let refusal = Config::parse_new(&text).unwrap_err().to_string();
+        assert!(refusal.contains("of node n0") && Config::parse(&text).is_ok());
+    }
+}
+
+#[test]
 fn routed_steering_needs_a_router_for_every_address_and_no_doors() {
     let with = |keys: &str| changed("[steering]", &format!("[steering]\n{keys}"));
     let config = with("mode = 'routed'\ngateways = ['192.0.2.1']").unwrap();

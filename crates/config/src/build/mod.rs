@@ -62,6 +62,9 @@ pub(crate) fn config(
         groups: Vec::new(),
     };
     let (steering, nodes) = (steering(file, &router)?, nodes(file, &router)?);
+    if age == Age::New {
+        nodes::require_unused_doors(file, &nodes)?;
+    }
     let peers = peers(file, overrides, &mut parts)?;
     let own_ids = peers.values().filter_map(|it| it.group.import.cluster_id());
     let certificates = file

@@ -111,6 +111,29 @@ pub(super) fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
     Ok(nodes)
 }
 
+/// The holder of an ingress address answers ARP for it, and so would take it from its owner.
+pub(super) fn require_unused_doors(file: &File, nodes: &[Node]) -> Checked<()> {
+    for door in &file.steering.doors {
+        let uses = |node: &&Node| {
+            let mut own = [node.address, node.api]
+                .into_iter()
+                .chain(node.second_address);
+            own.any(|it| it.ip() == **door) || node.gateways.contains(door)
+        };
+        if let Some(node) = nodes.iter().find(uses) {
+            let problem = format!(
+                "{} is an address or a gateway of node {}",
+                **door, node.name
+            );
+            return Err(door.mistake(
+                problem,
+                "give each door an unused address on the nodes' segment",
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Checked<Node> {
     let name = &written.name;
     let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-');
