@@ -107,12 +107,29 @@ fn kernel(config: &Config) -> Result<String, String> {
 }
 
 /// A kernel that forwards would send every packet for the service address back to the router.
-fn forwarding(config: &Config, node: &Node) -> Option<String> {
-    let setting = format!("net/ipv4/conf/{}/forwarding", node.interface);
-    let is_on =
-        std::fs::read_to_string(format!("/proc/sys/{setting}")).is_ok_and(|it| it.trim() != "0");
-    let has_ipv4 = config.router.addresses.iter().any(IpAddr::is_ipv4);
-    (is_on && has_ipv4).then(|| format!("its kernel forwards what comes in on {}, so peers' packets are doubled; run `sysctl {setting}=0`", node.interface))
+fn forwarding(config: &Config, node: &Node) -> Vec<String> {
+    let interface = &node.interface;
+    let settings = config
+        .router
+        .addresses
+        .iter()
+        .flat_map(|address| match address {
+            IpAddr::V4(_) => vec![format!("net/ipv4/conf/{interface}/forwarding")],
+            // An interface's own `forwarding` does not decide it. Since Linux 6.17, `force_forwarding` can.
+            IpAddr::V6(_) => vec![
+                "net/ipv6/conf/all/forwarding".to_owned(),
+                format!("net/ipv6/conf/{interface}/force_forwarding"),
+            ],
+        });
+    let is_on = |setting: &String| {
+        std::fs::read_to_string(format!("/proc/sys/{setting}")).is_ok_and(|it| it.trim() != "0")
+    };
+    let fault = |setting| {
+        format!(
+            "its kernel forwards what comes in on {interface}, so peers' packets are doubled; run `sysctl {setting}=0`"
+        )
+    };
+    settings.filter(is_on).map(fault).collect()
 }
 
 fn gateway(
