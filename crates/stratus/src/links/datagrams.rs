@@ -3,7 +3,8 @@
 //! The lane keeps its TCP connection. That gives each direction a key (RFC 8446, 7.5), and its end
 //! shows at once that a process has crashed. The keys end with it, which shuts a removed node out.
 //! A datagram is a number and a sealed message. It is taken only if its number is higher than all
-//! before, so the lane may lose messages, but never repeats or reorders them.
+//! before, so the lane may lose messages, but never repeats or reorders them. A last sealed byte
+//! names the path that has failed at the sender, counting from one, or is zero.
 //!
 //! Each path of a link has a connected socket of its own, so that strangers cannot fill its buffer. It sends
 //! through another, which is not connected: on a connected one any ICMP error fails the next send,
@@ -185,7 +186,8 @@ impl Datagrams {
 
     /// Returns whether the kernel took it for some path.
     pub(super) fn send(&mut self, message: &[u8]) -> bool {
-        let datagram = self.outgoing.seal(message);
+        let failed = self.watch.failed().map_or(0, |path| path as u8 + 1);
+        let datagram = self.outgoing.seal(&[message, &[failed]].concat());
         let paths = self.paths.iter_mut();
         datagram.is_some_and(|it| paths.fold(false, |is_sent, path| path.send(&it) | is_sent))
     }
@@ -198,7 +200,11 @@ impl Datagrams {
         for (path, heard) in self.paths.iter_mut().zip(&mut heard) {
             self.readable |= path.read(scratch, |number, message| {
                 *heard += 1;
-                if number > self.delivered {
+                if number > self.delivered
+                    && let Some((&failed, message)) = message.split_last()
+                {
+                    self.watch.failed_outbound =
+                        (0..2).find(|path| path + 1 == usize::from(failed));
                     self.delivered = number;
                     deliver(Bytes::copy_from_slice(message));
                 }

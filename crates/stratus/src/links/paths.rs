@@ -2,6 +2,7 @@
 //!
 //! Every heartbeat goes over both, so the loss of one silences no node. A path has failed once
 //! several heartbeats in a row have come only by the other, which no pause of a node can bring about.
+//! Each heartbeat says which path has failed at its sender, as only the calling end moves a connection.
 
 use std::{
     io::ErrorKind,
@@ -107,7 +108,7 @@ pub(super) async fn connect(
     anyhow::bail!("no answer")
 }
 
-/// Returns once a path other than the `used` one is `wanted`, and answers a SYN. Heartbeats show only one of its directions.
+/// Returns once a path other than the `used` one is `wanted`, and answers a SYN.
 pub(super) async fn time_to_leave(
     used: usize,
     paths: &[[SocketAddr; 2]],
@@ -126,6 +127,8 @@ pub(super) async fn time_to_leave(
 pub(super) struct PathWatch {
     /// How many in a row each has failed to bring.
     missed: [usize; 2],
+    /// The one that does not bring our heartbeats to the other end, as that last said.
+    pub(super) failed_outbound: Option<usize>,
     first_works_since: Option<Instant>,
 }
 
@@ -138,7 +141,7 @@ impl PathWatch {
                 _ => 0,
             };
         }
-        if self.failed() == Some(0) {
+        if [self.failed(), self.failed_outbound].contains(&Some(0)) {
             self.first_works_since = None;
         } else if heard[0] > 0 {
             self.first_works_since.get_or_insert(now);
@@ -152,7 +155,10 @@ impl PathWatch {
     /// The path that connections should take, or None if they should stay where they are.
     pub(super) fn wanted(&self, now: Instant) -> Option<usize> {
         let is_first_steady = (self.first_works_since).is_some_and(|it| it + RETURN_AFTER <= now);
-        let other = self.failed().map(|failed| 1 - failed);
+        let other = self
+            .failed()
+            .or(self.failed_outbound)
+            .map(|failed| 1 - failed);
         other.or(is_first_steady.then_some(0))
     }
 }
@@ -174,6 +180,22 @@ fn connections_leave_a_silent_path_at_once_and_return_only_to_a_steady_one() {
     ] {
         let now = start + Duration::from_secs(seconds);
         watch.note(heard, now);
+        assert_eq!(watch.wanted(now), wanted, "at {seconds} s");
+    }
+}
+
+#[test]
+fn connections_also_leave_a_path_that_has_failed_only_outbound() {
+    let (mut watch, start) = (PathWatch::default(), Instant::now());
+    for (seconds, failed, wanted) in [
+        (0, None, None),
+        (20, Some(0), Some(1)),
+        (21, None, None),
+        (31, None, Some(0)),
+    ] {
+        let now = start + Duration::from_secs(seconds);
+        watch.failed_outbound = failed;
+        watch.note([1, 1], now);
         assert_eq!(watch.wanted(now), wanted, "at {seconds} s");
     }
 }
