@@ -18,8 +18,9 @@ IPv6 should not be affected, as a redirect must name a link-local next hop, and 
 | A next hop that hosts cannot resolve | It takes another address for each node. |
 | Have a survivor send the redirect | It would have to forge the dead node's address. |
 
-**The test.** `a_peer_is_sent_back_once_it_has_bypassed_the_router_…`, and the case `peer_in_the_rack_follows_a_redirect`, also with `HOW=kill`.
+**The test.** `a_peer_is_sent_back_once_it_has_bypassed_the_router_…`, and the case `peer_in_the_rack_follows_a_redirect`.
 
 **The cost.** Up to 40 small packets a second to a busy peer that has followed a redirect.
 
-**What is left.** A crash within about 0.1 s of the router's redirect, or before the peer has first used one, still strands it until the node runs again. So the manual asks for redirects to be off.
+**What is left.** A crash still strands the peer until the node runs again: `HOW=kill` failed in its one run, although the host pointed at the router just before.
+Probably the router redirected the peer's next segment before it had dropped the dead node's route, and then nobody is left to undo that. So the manual asks for redirects to be off.
