@@ -44,7 +44,7 @@ pub(super) fn line_up(groups: &mut [Arc<UpdateGroup>]) {
         (
             group.sharing_class(),
             group.policy().fingerprint(),
-            group.location(),
+            group.ranking(),
         )
     });
 }
@@ -108,8 +108,8 @@ pub(super) fn encode<'a, F: TableFormat>(
 struct Sorter<'a> {
     groups: &'a [Arc<UpdateGroup>],
     quarantine: &'a Quarantine,
-    /// Between neighbours that are in different locations, and that have different policies.
-    locations: Differences,
+    /// Between neighbours that take different rankings, and that have different policies.
+    rankings: Differences,
     policies: Differences,
     /// Whether the policies can differ over one route and agree over another.
     by_key: bool,
@@ -128,7 +128,7 @@ impl<'a> Sorter<'a> {
         Sorter {
             groups,
             quarantine,
-            locations: differences(groups, UpdateGroup::location),
+            rankings: differences(groups, UpdateGroup::ranking),
             policies,
             by_key: policies != 0 && groups.iter().any(|g| g.policy().is_selective()),
             of_classes: HashMap::default(),
@@ -189,12 +189,12 @@ impl<'a> Sorter<'a> {
         choice: Choice<'_, F::Payload>,
         key: &F::Key,
     ) -> Differences {
-        let (groups, locations, to) = (self.groups, self.locations, Destination::of::<F>(key));
+        let (groups, rankings, to) = (self.groups, self.rankings, Destination::of::<F>(key));
         let taken = |n: usize| groups[n].select(choice);
         let mut verdicts = |n| taken(n).fold(0, |all, (_, path, _)| all | self.of_path(&path, to));
         let mut all = verdicts(0);
         if !choice.decision.is_single() {
-            for n in (1..groups.len()).filter(|n| locations >> (n - 1) & 1 == 1) {
+            for n in (1..groups.len()).filter(|n| rankings >> (n - 1) & 1 == 1) {
                 if taken(n - 1).ne(taken(n)) {
                     all |= 1 << (n - 1) | verdicts(n);
                 }
