@@ -4,6 +4,7 @@
 //! present values, with their fallbacks. Old values need none, as the undo log leads to them. It may name too much, and
 //! is made afresh whenever it has doubled. It never has many more entries than its page has rows (I9).
 
+use arrayvec::ArrayVec;
 use hashbrown::HashSet;
 use ids::LogIndex;
 
@@ -24,6 +25,12 @@ use crate::{
 
 /// Stands for all targets. No route target has this value, and it sorts first.
 const ANY: u64 = 0;
+/// A decision's further targets are indexed once for the whole page, with [`Home::NONE`]. Its home is listed under this value.
+const FURTHER: u64 = 1;
+/// So many targets of a decision are indexed with its home.
+const FIRST_TARGETS: usize = INDEXED_TARGETS.div_ceil(8);
+/// A decision with more makes every filter look at its home. An UPDATE of 4,096 bytes cannot carry so many.
+const MOST_TARGETS: usize = 8 * INDEXED_TARGETS;
 
 #[derive(Clone, Default)]
 pub(super) struct Targets {
@@ -50,8 +57,15 @@ impl Targets {
 
     /// Some come more than once.
     fn homes<'a>(&'a self, filter: &'a TargetFilter) -> impl Iterator<Item = Home> {
-        let any = self.entries.iter().take_while(|it| it.0 == ANY);
-        (any.map(|it| it.1)).chain(filter.select(&self.entries).copied())
+        let any = self.entries.partition_point(|it| it.0 == ANY);
+        let (any, others) = self.entries.split_at(any);
+        let (mut further, named) = others.split_at(others.partition_point(|it| it.0 == FURTHER));
+        let homes = (any.iter().map(|it| it.1)).chain(filter.select(named).copied());
+        homes.flat_map(move |home| {
+            let own = Some(home).filter(|&it| it != Home::NONE);
+            let all = own.map_or_else(|| std::mem::take(&mut further), |_| &[]);
+            all.iter().map(|it| it.1).chain(own)
+        })
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -62,14 +76,19 @@ impl Targets {
 /// A path without a target is passed by the default target, which no entry could say.
 #[inline]
 fn for_each_entry(decision: Decision<'_>, home: Home, mut each: impl FnMut((u64, Home))) {
-    let mut count = 0;
+    let (mut count, mut first) = (0, ArrayVec::<u64, FIRST_TARGETS>::new());
     for path in decision.paths() {
         let before = count;
-        for target in targets_of(path.attrs).take(INDEXED_TARGETS - count) {
-            each((target, home));
+        for target in targets_of(path.attrs).take(MOST_TARGETS - count) {
+            if first.contains(&target) || first.try_push(target).is_ok() {
+                each((target, home));
+            } else {
+                each((target, Home::NONE));
+                each((FURTHER, home));
+            }
             count += 1;
         }
-        if count == before || count == INDEXED_TARGETS {
+        if count == before || count == MOST_TARGETS {
             return each((ANY, home));
         }
     }
@@ -108,7 +127,7 @@ impl<F: TableFormat> Page<F> {
         for Row { home, value, .. } in runs.map(|it| &it[0]) {
             for (decision, _) in values.levels(value) {
                 let decision = values.decisions.get(decision);
-                match entries.len() > self.len() + INDEXED_TARGETS {
+                match entries.len() > self.len() + MOST_TARGETS {
                     true => _ = entries.insert((ANY, *home)),
                     false => for_each_entry(decision, *home, |it| _ = entries.insert(it)),
                 }
@@ -125,9 +144,14 @@ impl<F: TableFormat> Page<F> {
             if !entries.is_empty() {
                 let runs = page.rows.chunk_by(|a, b| a.home == b.home);
                 let homes = HashSet::<_, SecretHash>::from_iter(runs.map(|it| it[0].home));
-                entries.retain(|it| homes.contains(&it.1));
+                let has_further =
+                    (entries.iter()).any(|it| it.0 == FURTHER && homes.contains(&it.1));
+                entries.retain(|it| match it.1 {
+                    Home::NONE => has_further,
+                    home => homes.contains(&home),
+                });
             }
-            if entries.len() > 4 * (page.len() + INDEXED_TARGETS) {
+            if entries.len() > 4 * (page.len() + MOST_TARGETS) {
                 entries.iter_mut().for_each(|it| it.0 = ANY);
             }
             page.targets = Targets::of(entries);
