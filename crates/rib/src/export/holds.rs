@@ -39,6 +39,19 @@ impl View {
     pub(super) fn is_empty(self) -> bool {
         self.index == LogIndex(0)
     }
+
+    pub(super) fn with_staleness(self, is_stale: bool) -> View {
+        View { is_stale, ..self }
+    }
+
+    /// Backlogs are sent in this order. Changes that overtake a refresh make the rest of it no younger.
+    pub(super) fn turn(self) -> LogIndex {
+        if self.is_stale {
+            LogIndex(0)
+        } else {
+            self.index
+        }
+    }
 }
 
 /// Ranges that cover all positions, each by its start. Neighbours have different views.
@@ -167,6 +180,13 @@ impl TableHolds {
     #[inline]
     pub(super) fn rests_at(&self, view: View) -> bool {
         self.ranges.only() == Some(view) && self.owed == Owed::Nothing && !self.wants_refresh
+    }
+
+    /// Whether End-of-RIB waits for the end of our restart, or for the peer's memberships.
+    #[inline]
+    pub(super) fn defers_end_of_rib(&self, filters: &Filters) -> bool {
+        self.postponed == Postponed::UntilRestarted && !self.wants_refresh
+            || self.owed == Owed::EndOfRib && filters.delay_end_of_rib(self.family)
     }
 
     /// The newest state of the table that the peer has heard of.

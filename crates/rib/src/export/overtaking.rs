@@ -7,12 +7,23 @@ use ids::LogIndex;
 
 use super::{
     holds::{Owed, View},
-    pull::{Lane, Pull},
+    pull::{Backlog, Lane, Past, Pull},
+    source::Scope,
 };
 use crate::{Span, limits::CHUNK_BYTES};
 
 /// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
 const CHANGE_BYTES: usize = 1 << 10;
+
+impl Lane<'_> {
+    /// Whether the changes since a view can be sent without the rest of a first table or refresh.
+    fn can_be_overtaken(&self, view: View) -> bool {
+        let has_only_changes = || {
+            self.has_present_rules(view.with_staleness(false)) && view.index < self.source.changed()
+        };
+        !self.has_nothing_by(view) && (!view.is_stale || has_only_changes())
+    }
+}
 
 impl Pull<'_> {
     fn most_overtaking(&self) -> usize {
@@ -31,7 +42,12 @@ impl Pull<'_> {
     }
 
     /// Sends the latest small changes that a lane lacks. Its views were from `oldest` to `newest` before this pull.
-    pub(super) fn overtake(&mut self, lane: &mut Lane<'_>, oldest: LogIndex, newest: LogIndex) {
+    pub(super) fn overtake(
+        &mut self,
+        lane: &mut Lane<'_>,
+        [oldest, newest]: [LogIndex; 2],
+        had_bytes: usize,
+    ) {
         let source = lane.source;
         // A page with a hole is encoded for that peer alone.
         let (now, is_slow) = (lane.now, self.pace.is_slow);
@@ -48,7 +64,7 @@ impl Pull<'_> {
             // The other sessions' small changes come before this one's backlog.
             if lane.holds.ranges.len() >= self.limits.most_ranges
                 || !self.steps.has_work_to_spare()
-                || self.tally.sent_bytes >= self.pace.step_bytes
+                || !self.has_room_for_small_changes(had_bytes)
             {
                 return;
             }
@@ -59,21 +75,80 @@ impl Pull<'_> {
         }
     }
 
-    /// The rest of a first table or refresh is the oldest backlog for as long as it lasts. So the changes to
-    /// routes that the peer holds get the room that small changes have left. `views` has the oldest last.
-    pub(super) fn overtake_table(&mut self, lane: &mut Lane<'_>, views: &[View]) {
-        // Churn in that table itself would only put its end off.
-        if lane.holds.owed != Owed::Nothing && !self.is_calm(lane) {
-            return;
-        }
-        for &view in views.iter().rev() {
-            if !self.has_room() || !self.steps.has_work_to_spare() {
+    /// The rest of a first table or refresh is the oldest backlog for as long as it lasts. So the changes to routes
+    /// that the peer holds get one step in each family, and the room that small changes have left.
+    pub(super) fn overtake_tables(&mut self, backlogs: &mut [Backlog<'_>]) {
+        let mut due = Vec::from_iter(backlogs.iter_mut().filter(|it| {
+            // Churn in that table itself would only put its end off.
+            (it.lane.holds.owed == Owed::Nothing || self.is_calm(&it.lane))
+                && it.views.iter().any(|&view| it.lane.can_be_overtaken(view))
+        }));
+        due.sort_by_key(|it| it.small_bytes);
+        // Those steps are together no longer than one.
+        let step_bytes = self.pace.step_bytes;
+        self.pace.step_bytes /= due.len().max(1);
+        due.into_iter().for_each(|it| self.overtake_table(it));
+        self.pace.step_bytes = step_bytes;
+    }
+
+    fn overtake_table(&mut self, Backlog { lane, views, .. }: &mut Backlog<'_>) {
+        let had_bytes = self.tally.sent_bytes;
+        let mut held = Vec::from_iter(
+            views
+                .iter()
+                .copied()
+                .filter(|&it| lane.can_be_overtaken(it)),
+        );
+        held.sort_unstable();
+        for view in held {
+            if !self.may_overtake(had_bytes) {
                 return;
             }
-            if !view.is_stale && !lane.has_nothing_by(view) {
-                let past = self.past(lane, view);
+            let past = self.past(lane, view);
+            if view.is_stale {
+                self.overtake_refresh(lane, &past, had_bytes);
+                views.push(lane.now.with_staleness(true));
+            } else {
                 self.advance(lane, &past, Span::ALL);
             }
+        }
+    }
+
+    /// Whether more small changes of a calm table may follow those since `had_bytes`. Each family gets some,
+    /// and none so many that a slow peer is long in asking again.
+    pub(super) fn has_room_for_small_changes(&self, had_bytes: usize) -> bool {
+        let sent_bytes = self.tally.sent_bytes;
+        sent_bytes == had_bytes || sent_bytes < self.pace.step_bytes.min(had_bytes + CHUNK_BYTES)
+    }
+
+    fn may_overtake(&self, had_bytes: usize) -> bool {
+        (self.has_room() || self.tally.sent_bytes == had_bytes) && self.steps.has_work_to_spare()
+    }
+
+    /// Sends the changes in the pages that a refresh has yet to reach. Withdrawals go by themselves. A page with
+    /// announcements is refreshed out of turn, or those would be sent twice.
+    fn overtake_refresh(&mut self, lane: &mut Lane<'_>, refresh: &Past, had_bytes: usize) {
+        let mut changes = self.past(lane, refresh.view.with_staleness(false));
+        changes.view = refresh.view;
+        let mut rest = Span::ALL;
+        loop {
+            let Some(range) = lane.holds.ranges.having(refresh.view, rest).next() else {
+                return;
+            };
+            let (page, _) = lane.source.page_at(range.start);
+            rest.start = range.start;
+            let (from, most) = (refresh.view.index, self.limits.step_changes);
+            let pages = Span::new(
+                rest.start,
+                lane.source.extent(rest, from, Scope::Changed, most).end,
+            );
+            for (past, span) in [(&changes, pages), (&changes, page), (refresh, page)] {
+                if !self.may_overtake(had_bytes) {
+                    return;
+                }
+                self.advance(lane, past, span);
+            }
+            rest.start = page.end;
         }
     }
 

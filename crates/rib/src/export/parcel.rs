@@ -80,6 +80,10 @@ impl Parcel {
         taken
     }
 
+    pub(super) fn has_announcements(&self) -> bool {
+        self.0.iter().any(|part| part.withdrawals_at > 0)
+    }
+
     pub(super) fn lacks_block(&self) -> bool {
         self.0.iter().any(|part| part.lacks_block)
     }

@@ -7,7 +7,7 @@
 //! what is `overtaking` the backlog from wherever it lies. The backlog follows, the oldest range first, so
 //! a peer that is slower than the churn still gets to every route in one round.
 
-use std::{hash::BuildHasher, sync::Arc};
+use std::{cmp::Reverse, hash::BuildHasher, sync::Arc};
 
 use foldhash::quality::FixedState;
 use ids::LogIndex;
@@ -57,10 +57,12 @@ pub(super) struct Past {
 }
 
 /// The views of a lane that are still to be dealt with, the oldest last, and how far that one has been.
-struct Backlog<'a> {
-    lane: Lane<'a>,
-    views: Vec<View>,
+pub(super) struct Backlog<'a> {
+    pub(super) lane: Lane<'a>,
+    pub(super) views: Vec<View>,
     next: Position,
+    /// What has gone ahead of them.
+    pub(super) small_bytes: usize,
     /// The ranges that are older than this go first, in order of position.
     calm_since: Option<LogIndex>,
 }
@@ -105,8 +107,11 @@ impl Pull<'_> {
     pub(super) fn run<'l>(&mut self, lanes: impl Iterator<Item = Lane<'l>>) {
         let mut backlogs = Vec::new();
         for mut lane in lanes {
+            if lane.rules.group.sends_nothing() && lane.holds.ranges == Ranges::default() {
+                lane.holds.ranges.set(Span::ALL, lane.now);
+            }
             self.begin_refresh(&mut lane);
-            let oldest = lane.holds.ranges.oldest();
+            let (oldest, had_bytes) = (lane.holds.ranges.oldest(), self.tally.sent_bytes);
             let mut views = self.leave_backlog(&mut lane);
             if !views.is_empty() {
                 self.send_returned(&mut lane, oldest);
@@ -122,6 +127,7 @@ impl Pull<'_> {
                     lane,
                     views,
                     next: Span::ALL.start,
+                    small_bytes: self.tally.sent_bytes - had_bytes,
                 }),
             }
         }
@@ -130,13 +136,11 @@ impl Pull<'_> {
                 .iter()
                 .any(|it| it.lane.holds.owed != Owed::Nothing)
         {
-            for Backlog { lane, views, .. } in &mut backlogs {
-                self.overtake_table(lane, views);
-            }
+            self.overtake_tables(&mut backlogs);
         }
         // Whatever small changes have taken, the backlog gets its room.
         (self.tally.sent_bytes, self.tally.pinned_bytes) = (0, 0);
-        backlogs.sort_by_key(|it| it.views.last().map(|view| view.index));
+        backlogs.sort_by_key(|it| it.views.last().map(|view| view.turn()));
         while self.has_room() && backlogs.iter().any(|it| !it.views.is_empty()) {
             for backlog in &mut backlogs {
                 if self.has_room() {
@@ -158,7 +162,10 @@ impl Pull<'_> {
     fn finish(&mut self, lane: &mut Lane<'_>) {
         self.send_marker_if_due(lane);
         // A peer that is sent nothing rests, and pins nothing.
-        if lane.rules.group.sends_nothing() && lane.holds.ranges.only() == Some(lane.now) {
+        if lane.rules.group.sends_nothing()
+            && lane.holds.ranges.only() == Some(lane.now)
+            && !lane.holds.defers_end_of_rib(lane.filters)
+        {
             lane.holds.ranges = Ranges::default();
         }
     }
@@ -188,8 +195,8 @@ impl Pull<'_> {
                 false => Vec::new(),
             };
         };
-        if !self.has_room() && lane.source.has_urgent_routes() {
-            self.advance_all(lane, Span::URGENT);
+        if !self.has_room() {
+            self.send_urgent(lane);
         }
         let mut views = lane.behind();
         views.retain(|&it| it.index < chained || !lane.has_present_rules(it));
@@ -198,6 +205,7 @@ impl Pull<'_> {
 
     /// Returns whether the lane's backlog may follow.
     fn send_small_changes(&mut self, lane: &mut Lane<'_>) -> bool {
+        let had_bytes = self.tally.sent_bytes;
         // A peer that follows another may need several steps.
         while let Some(view) = lane.holds.ranges.only() {
             if view == lane.now {
@@ -213,19 +221,17 @@ impl Pull<'_> {
             }
         }
         let (oldest, newest) = (lane.holds.ranges.oldest(), lane.holds.ranges.newest());
-        if lane.source.has_urgent_routes() {
-            self.advance_all(lane, Span::URGENT);
-        }
+        self.send_urgent(lane);
         let is_hastened = lane.holds.owed != Owed::Nothing && self.hasten_marker(lane);
         if self.is_calm(lane) && newest > LogIndex(0) {
             for view in lane.behind() {
                 let past = self.past(lane, view);
-                if !past.is_near || self.tally.sent_bytes >= self.pace.step_bytes {
+                if !past.is_near || !self.has_room_for_small_changes(had_bytes) {
                     break;
                 }
                 self.advance(lane, &past, Span::ALL);
             }
-            self.overtake(lane, oldest, newest);
+            self.overtake(lane, [oldest, newest], had_bytes);
         }
         if is_hastened {
             self.pace.step_bytes = self.pace.step_bytes.min(HASTENED_STEP_BYTES);
@@ -235,9 +241,27 @@ impl Pull<'_> {
 
     /// Takes one step in a span, whatever its views, and more while there is room.
     pub(super) fn advance_all(&mut self, lane: &mut Lane<'_>, span: Span) {
+        self.advance_each(lane, lane.behind_in(span), span);
+    }
+
+    /// Urgent routes that change faster than the peer reads are a backlog too, so the oldest go first.
+    fn send_urgent(&mut self, lane: &mut Lane<'_>) {
+        if lane.source.has_urgent_routes() {
+            let mut views = lane.behind_in(Span::URGENT);
+            let room_bytes = self.pace.room_bytes;
+            if views.len() > 1 && !self.is_calm(lane) {
+                views.sort_unstable_by_key(|&it| (it.turn(), it));
+                // The steps of a backlog are long, and a peer that stalls keeps all that it was given.
+                self.pace.room_bytes = room_bytes.min(self.pace.step_bytes / 2);
+            }
+            self.advance_each(lane, views, Span::URGENT);
+            self.pace.room_bytes = room_bytes;
+        }
+    }
+
+    fn advance_each(&mut self, lane: &mut Lane<'_>, views: SmallVec<[View; 2]>, span: Span) {
         let had_bytes = self.tally.sent_bytes;
-        let views = lane.holds.ranges.within(span).map(|(_, view)| view);
-        for view in SmallVec::<[View; 2]>::from_iter(views.filter(|&it| it != lane.now)) {
+        for view in views {
             let past = self.past(lane, view);
             self.advance(lane, &past, span);
             if !self.has_room() && self.tally.sent_bytes > had_bytes {
@@ -303,16 +327,16 @@ impl Pull<'_> {
         let is_paced = past.is_near && !self.pace.may_begin && lane.holds.ranges.len() == 1;
         // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
         let may_encode = !is_paced && self.steps.may_spend(work);
-        if (past.scope, past.is_near) == (Scope::Changed, false)
+        let stays_stale = past.view.is_stale && !past.is_refresh();
+        let is_far_behind = past.scope == Scope::Changed && !past.is_near && !stays_stale;
+        if is_far_behind
             && lane.holds.family.is_constrained()
             && !self.steps.demand.must_wait()
             && let Some(end) = self.take_common_page(lane, past, &spans, work)
         {
             return Some(if end < all.end { end } else { within.end });
         }
-        if (past.scope, past.is_near) == (Scope::Changed, false)
-            && let Some(end) = self.merge_page(lane, past, spans[0], work)
-        {
+        if is_far_behind && let Some(end) = self.merge_page(lane, past, spans[0], work) {
             return Some(if end < all.end { end } else { within.end });
         }
         let (mut scope, mut some) = (past.scope, all);
@@ -329,8 +353,8 @@ impl Pull<'_> {
             changed,
             lacks_targets,
         } = self.extent(source, past, scope, some);
-        let mut takers = past.takers(!lacks_targets);
-        let (first, mut to) = (spans[0], lane.now);
+        let mut takers = past.takers(!lacks_targets && !stays_stale);
+        let (first, mut to) = (spans[0], lane.now.with_staleness(stays_stale));
         loop {
             spans.retain(|span| span.start < end);
             if let Some(last) = spans.last_mut() {
@@ -350,6 +374,7 @@ impl Pull<'_> {
             // A refresh is of the table after its request.
             if verdict.is_none()
                 && lane.holds.owed != Owed::EndOfRefresh
+                && !stays_stale
                 && step.name.from != PRESENT
                 && let Some((span, index)) = self.follow(&step, first, past.view.index)
             {
@@ -370,6 +395,9 @@ impl Pull<'_> {
             match verdict? {
                 Verdict::Cut(at) => end = at,
                 Verdict::Wait(_) => return Some(if end < all.end { end } else { within.end }),
+                Verdict::Send(parcel) if stays_stale && parcel.has_announcements() => {
+                    return Some(if end < all.end { end } else { within.end });
+                }
                 encoded if self.send(&encoded, step.filtering) => break,
                 _ => takers = past.takers(false),
             }
@@ -568,6 +596,11 @@ impl Pull<'_> {
 }
 
 impl Past {
+    /// Whether a step from here announces all routes again. One that only withdraws leaves a stale view stale.
+    fn is_refresh(&self) -> bool {
+        self.view.is_stale && self.scope == Scope::Whole
+    }
+
     /// Whether nothing but a change of export rules makes a step from here look at every route.
     fn has_only_other_rules(&self) -> bool {
         self.scope == Scope::Whole
@@ -592,10 +625,16 @@ impl Lane<'_> {
         view.is_empty() || (self.filters.get(view.filter)).is_some_and(TargetFilter::is_nothing)
     }
 
+    /// The views in a span that are not the present one, by position.
+    fn behind_in(&self, span: Span) -> SmallVec<[View; 2]> {
+        let views = self.holds.ranges.within(span).map(|(_, view)| view);
+        views.filter(|&it| it != self.now).collect()
+    }
+
     /// The views that are not the present one, the newest first.
     fn behind(&self) -> Vec<View> {
         let mut views = Vec::from_iter(self.holds.ranges.views().filter(|&it| it != self.now));
-        views.sort_unstable_by(|a, b| b.cmp(a));
+        views.sort_unstable_by_key(|&it| Reverse((it.turn(), it)));
         views.dedup();
         views
     }
@@ -618,7 +657,7 @@ impl Lane<'_> {
             },
             from: past.index,
             scope,
-            is_stale: past.view.is_stale,
+            is_stale: past.is_refresh(),
             before: past.group.as_ref().map(|it| it.fingerprint()),
             after: self.rules.id.fingerprint,
             takers,

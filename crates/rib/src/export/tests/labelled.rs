@@ -122,3 +122,22 @@ fn a_labelled_route_that_returns_from_another_origin_is_only_replaced() {
     assert!(replaced > 0);
     assert_eq!(returned, replaced);
 }
+
+/// Bug 915.
+#[test]
+fn churn_does_not_lengthen_a_first_table_of_urgent_routes() {
+    let [quiet, churning] = [0, 1].map(|churn| {
+        let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1));
+        let (mut bytes, mut turn) = (0, 0);
+        while !peer.holds.has_first_table() {
+            if turn * (1 - churn) == 0 {
+                let routes = (0..300).map(|n| (host(n), path(SOURCE, n, turn)));
+                decide(&mut bench, routes);
+            }
+            bytes += pulled_bytes(&mut bench, &mut peer, ONE_STEP);
+            turn += 1;
+        }
+        bytes
+    });
+    assert!(churning < quiet * 5 / 4, "{churning} bytes for {quiet}");
+}

@@ -286,3 +286,55 @@ fn a_burst_does_not_wait_for_the_end_of_a_slow_first_table() {
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
     assert!(!peer.holds.has_first_table());
 }
+
+/// Bug 1222.
+#[test]
+fn a_burst_does_not_wait_for_its_turn_in_a_slow_refresh() {
+    let mut bench = Bench::loaded(4000);
+    let mut peer = bench.joined(Peer::new(1));
+    peer.holds.request_refresh(Family::Ipv4);
+    bench.pull(&mut peer, ONE_STEP);
+    bench.withdraw((0..4000).step_by(100).map(prefix));
+    bench.tidy(&[&peer]);
+    (0..10).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    let mut events = peer.take();
+    assert_eq!(withdrawn(&events).len(), 40);
+    events.extend(bench.drain(&mut peer));
+    let again = announced(&events);
+    assert!((0..4000).all(|n| n % 100 == 0 || again.contains(&prefix(n))));
+    assert_eq!(events.last(), Some(&Event::EndRefresh(Family::Ipv4)));
+}
+
+#[test]
+fn bursts_that_overtake_a_refresh_do_not_keep_its_end_away() {
+    let mut bench = Bench::loaded(400);
+    let mut peer = bench.joined(Peer::new(1));
+    peer.holds.request_refresh(Family::Ipv4);
+    let ends = (1..100).any(|turn| {
+        bench.decide(table(0..400, turn).step_by(10));
+        bench.confirm();
+        bench.tidy(&[&peer]);
+        bench.pull(&mut peer, ONE_STEP);
+        peer.holds.is_sent_only_changes()
+    });
+    assert!(ends);
+}
+
+/// Bug 1220.
+#[test]
+fn small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_table() {
+    let (mut bench, mut peer) = (Bench::loaded(4), Peer::new(1).with_vpn());
+    bench.decide(table(0..4000, 0).map(|(name, path)| (names::vpn(1, name), path)));
+    (0..6).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    let mut sent = announced(&peer.take());
+    sent.retain(|&it| (0..4).all(|n| it != prefix(n)));
+    bench.withdraw(sent.clone());
+    for turn in 1..20 {
+        bench.tidy(&[&peer]);
+        bench.decide(table(0..4, turn));
+        bench.confirm();
+        bench.pull(&mut peer, ONE_STEP);
+    }
+    assert_eq!(withdrawn(&peer.take()).len(), sent.len());
+    assert!(!peer.holds.has_first_table());
+}

@@ -193,3 +193,37 @@ fn a_first_table_keeps_no_filter_waiting() {
     }
     assert!(!peer.holds.has_first_table());
 }
+
+/// Bug 1026.
+#[test]
+fn a_peer_that_is_owed_only_end_of_rib_of_an_empty_table_is_not_behind() {
+    let keys = "export = 'nothing', default_originate.next_hops = ['10.0.0.1']";
+    let (mut bench, mut peer) = (Bench::new(config("", &[keys])), Peer::new(1).with_vpn());
+    peer.holds.await_memberships(peer.dialect.families);
+    for med in 0..3 {
+        bench.decide(routes(0..1, med));
+        bench.drain(&mut peer);
+        assert_eq!(peer.holds.reached(), bench.table.changed());
+    }
+    assert!(!peer.holds.has_first_table());
+    ask(&mut peer, [0]);
+    bench.drain(&mut peer);
+    assert!(peer.holds.has_first_table());
+    assert_eq!((peer.routes.len(), peer.holds.pins().count()), (1, 1));
+}
+
+/// Bug 1070.
+#[test]
+fn routes_with_many_targets_cost_only_the_filters_that_ask_for_one() {
+    let (mut bench, mut peer) = (loaded(500), Peer::new(1).with_vpn());
+    bench.decide(routes(0..500, 1).step_by(4).map(|(name, mut path)| {
+        (path.attrs.extended_communities).extend((1000..1007).map(target));
+        (name, path)
+    }));
+    bench.confirm();
+    ask(&mut peer, [7]);
+    assert_eq!(announced(&bench.drain(&mut peer)).len(), 4);
+    assert!(steps(&bench) <= 4, "{}", steps(&bench));
+    ask(&mut peer, [7, 1006]);
+    assert_eq!(announced(&bench.drain(&mut peer)).len(), 499);
+}
