@@ -151,10 +151,14 @@ impl<F: TableFormat> Shard<F> {
             *ids = new_ids;
         }
         entry.queued = false;
+        let appears = entry.proposed.is_none();
         entry.propose(choice);
         if differs {
             let label = [self.version, self.version.provisional()][usize::from(entry.is_lacking)];
             batch.announce(label, key.clone(), choice);
+            if appears {
+                batch.note_appearance();
+            }
             if follows_proof {
                 batch.note_proven_predecessor();
                 entry.levels = entry.levels.min(1);

@@ -1,0 +1,121 @@
+//! A client that is behind sees a route replaced without a gap, wherever its attributes would place it.
+
+use std::collections::BTreeSet;
+
+use bgp::{Key, Opaque, Route, with_format};
+
+use super::*;
+use crate::{Pins, Span, family::typed, select::homes::FORMER_HOME_COOLS};
+
+/// Export sends the changes of one place together, the announcements first.
+fn place(owner: &Owner, key: &Key) -> Span {
+    with_format!(key.family(), F => {
+        let table = owner.table.tables.of::<F>(key.family());
+        Span::of_place(table.position(&typed::<F>(key)).unwrap())
+    })
+}
+
+fn settle(owner: &mut Owner) {
+    while owner.shards.has_work() || owner.shards.wants_barrier() {
+        owner.shards.begin_barrier();
+        owner.shards.finish_barrier();
+        owner.shards.load(&owner.table);
+        if let Some(batch) = owner.shards.decide_for(100, || &owner.table) {
+            let index = LogIndex(owner.table.applied().0 + 1);
+            owner.table.apply(index, &batch, |_| true).unwrap();
+        }
+    }
+    owner.table.keep(&Pins::new(owner.table.changed()));
+    while owner.table.tidy() {}
+}
+
+/// Announces 300 prefixes, three from each origin AS, or withdraws them. Returns their places.
+fn send_table(owner: &mut Owner, origin: Option<fn(u32) -> u32>) -> Vec<Span> {
+    let name = |n: u32| prefix(&format!("20.{}.{}.0/24", n / 256, n % 256));
+    for n in 0..300 {
+        let attrs = origin.map(|it| through(&[it(n)]));
+        owner.send(&source(Role::Client, 1), name(n), attrs.as_ref());
+    }
+    settle(owner);
+    let announced = origin
+        .into_iter()
+        .flat_map(|it| (0..300).map(move |n| (n, it(n))));
+    Vec::from_iter(announced.map(|(n, origin)| {
+        assert_eq!(
+            owner.best(name(n)).unwrap().1.as_path,
+            through(&[origin]).as_path
+        );
+        place(owner, &name(n).into())
+    }))
+}
+
+/// Bug 903.
+#[test]
+fn routes_that_return_from_other_origins_keep_their_positions_for_a_while() {
+    let mut owner = Owner::new();
+    let before = send_table(&mut owner, Some(|n| 1 + n / 3));
+    send_table(&mut owner, None);
+    assert_eq!((owner.table.len(), owner.table.tombstones()), (0, 0));
+    assert!(send_table(&mut owner, Some(|n| 1000 + n % 100)) == before);
+    send_table(&mut owner, None);
+    (0..2 * FORMER_HOME_COOLS).for_each(|_| owner.shards.cool());
+    assert_eq!(owner.shards.homes.bytes(), 0);
+}
+
+/// Has a PE announce a route with these targets. Returns its place.
+fn announce(owner: &mut Owner, pe: u8, name: &str, targets: &[u64]) -> Span {
+    let (from, key) = (source(Role::Client, pe), name.parse::<Key>().unwrap());
+    let mut attrs = Attributes::new(from.address);
+    attrs.extended_communities = targets.iter().map(|it| 0x0002_fde8 << 32 | it).collect();
+    let (route, mut routes) = (
+        Route::<Opaque>::named(typed::<Opaque>(&key), 0),
+        RouteWriter::default(),
+    );
+    routes.announce(&attrs.to_bytes(), route.to_wire(&mut Vec::new()));
+    owner.shards.add_source(from.clone());
+    (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+    settle(owner);
+    place(owner, &key)
+}
+
+fn vpn(rd: u64) -> String {
+    names::key(names::vpn(rd as u16, prefix("10.0.0.0/24"))).to_string()
+}
+
+/// Bug 913.
+#[test]
+fn a_mac_has_one_place_whatever_its_targets() {
+    let mut owner = Owner::new();
+    let [old, new] = [1, 2].map(|pe| {
+        let name = format!("evpn:mac-ip,rd=65000:{pe},tag=0,mac=02:00:00:00:00:01");
+        announce(&mut owner, pe, &name, &[pe.into()])
+    });
+    assert_eq!(old, new);
+}
+
+/// Bug 913. Each PE adds a target of its site, also to another VPN's route to that prefix.
+#[test]
+fn a_prefix_has_one_place_in_its_vpn_whatever_its_lowest_target() {
+    for other_vpn in 200..210 {
+        let mut owner = Owner::new();
+        let old = announce(&mut owner, 1, &vpn(1), &[other_vpn - 190, 100]);
+        assert_ne!(announce(&mut owner, 2, &vpn(3), &[2, other_vpn]), old);
+        assert_eq!(announce(&mut owner, 2, &vpn(2), &[2, 100]), old);
+    }
+}
+
+/// Bug 913.
+#[test]
+fn a_route_is_found_by_its_present_targets() {
+    let mut owner = Owner::new();
+    announce(&mut owner, 1, &vpn(1), &[5]);
+    let old = announce(&mut owner, 1, &vpn(1), &[100]);
+    assert_eq!(announce(&mut owner, 2, &vpn(2), &[100]), old);
+}
+
+#[test]
+fn vpns_that_share_addresses_and_a_management_target_mostly_keep_their_own_homes() {
+    let mut owner = Owner::new();
+    let places = (1..=100).map(|n| announce(&mut owner, n as u8, &vpn(n), &[n, 9999]));
+    assert!(BTreeSet::from_iter(places).len() > 80);
+}
