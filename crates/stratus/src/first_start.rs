@@ -31,12 +31,7 @@ pub(crate) fn guard(
         return Ok(());
     };
     let config = Config::shared(&record.settings().text)?;
-    let (doors, addresses) = (config.doors(), config.router.addresses.clone());
-    let (mode, interface) = (config.steering.mode, interface.to_owned());
-    let find = move || match mode {
-        Mode::Routed => first_to_answer(&addresses),
-        _ => Some(Segment::open(&interface).ok()?.hear_announcement(&doors)?.0),
-    };
+    let find = served_address(&config, interface);
     let control = handle.control.clone();
     let hold = |it: &mut Member, _| it.set_obstacle(Some("is forming the cluster".into()));
     control.send(Letter::Call(Box::new(hold)));
@@ -64,6 +59,19 @@ pub(crate) fn guard(
         .name("first".into())
         .spawn(watch)?;
     Ok(())
+}
+
+/// A function that takes about half a second to find one of these addresses that somebody serves.
+pub(crate) fn served_address(
+    config: &Config,
+    interface: &str,
+) -> impl Fn() -> Option<IpAddr> + use<> {
+    let (doors, addresses) = (config.doors(), config.router.addresses.clone());
+    let (mode, interface) = (config.steering.mode, interface.to_owned());
+    move || match mode {
+        Mode::Routed => first_to_answer(&addresses),
+        _ => Some(Segment::open(&interface).ok()?.hear_announcement(&doors)?.0),
+    }
 }
 
 /// Under `routed` steering nothing is announced on the segment, but the kernel has a route to whoever serves.

@@ -123,11 +123,22 @@ impl Service {
             }
             Kind::Activate => DutyStep::Activate,
             Kind::Abandon => DutyStep::Abandon,
-            Kind::Force => DutyStep::Force,
+            Kind::Force => self.force().await?,
             Kind::Unknown => return Err(refused("this release does not know the step")),
         };
         submit(&self.handle, Change::Duty(self.attempt, step)).await?;
         Ok(Reply::default())
+    }
+
+    async fn force(&self) -> Result<DutyStep> {
+        let find = crate::first_start::served_address(&self.view().await?.1, &self.interface);
+        match crate::runtime::aside(find).await.flatten() {
+            None => Ok(DutyStep::Force),
+            Some(address) => Err(refused(format!(
+                "another cluster serves {address}, and this one would end its sessions; stop that \
+                 cluster first, or take its sessions over with `stratus upgrade run`"
+            ))),
+        }
     }
 
     async fn follow(&self, source: Status, last: u64) -> Result<DutyStep> {
