@@ -444,7 +444,7 @@ the_survivors_go_on_and_are_then_stopped() {
     refused 'n3 is running' "${recover[@]}" --without n3 n2 --force
     kill "$(cat n3.pid)" "$(cat n2.pid)"
     wait "$(cat n3.pid)" "$(cat n2.pid)"
-    "${recover[@]}" --without n1 n2 --force
+    "${recover[@]}" --with n0 n3 --without n1 n2 --force
     NOTIFY_SOCKET=@systemd start n0
     start n3
     await '2 of 2 nodes up' stratus show cluster

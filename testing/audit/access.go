@@ -168,7 +168,7 @@ func recoverWithout(p *probe) {
 		p.check(false, "a majority of empty disks serves a new client")
 	}
 	fault("kill", 2, 3, 4)
-	without := []string{"cluster", "recover", "--config", inLab("stratus.toml"), "--node", "n1", "--data-dir", diskOf(1), "--without", "n2", "n3", "n4"}
+	without := []string{"cluster", "recover", "--config", inLab("stratus.toml"), "--node", "n1", "--data-dir", diskOf(1), "--with", "n0", "n1", "--without", "n2", "n3", "n4"}
 	p.refused(1, append(without, "--force")...)
 	fault("crash", 0, 1)
 	p.refused(1, without...)

@@ -123,12 +123,12 @@ def recover(site):
     time.sleep(0.5)
     site.kill(*range(5))
     lost = "n2", "n3", "n4"
-    assert not site.recover(0, *lost)[0]
+    assert not site.recover(0, *lost, words=["--with", "n0,n1"])[0]
     site.give_id(1)
     site.start(0, 1)
     require(site.says(0, "has saved a newer configuration") and site.changes(0) is None, "a recovery goes on without a survivor's change")
     site.kill(0, 1)
-    interrupted(site, 1, "recover", "--without", ",".join(lost), "--force")
+    interrupted(site, 1, "recover", "--with", "n0,n1", "--without", ",".join(lost), "--force")
     site.give_id(0)
     start_with_kills(site, [1, 0])
     require_whole(site, [0, 1], {1, 2})
@@ -145,10 +145,10 @@ def alone(site):
     time.sleep(0.5)
     site.kill(0, 1, 2)
     os.symlink("/dev/full", site.path(0, "data/state.new"))
-    status, text = site.recover(0, "n1", "n2")
+    status, text = site.recover(0, "n1", "n2", words=["--with", "n0"])
     require(status and "No space" in text, "a recovery on a full disk does not say so")
     os.remove(site.path(0, "data/state.new"))
-    require(not site.recover(0, "n1", "n2")[0], "nor does it succeed once there is room")
+    require(not site.recover(0, "n1", "n2", words=["--with", "n0"])[0], "nor does it succeed once there is room")
     site.start(0)
     require_whole(site, [0], {1})
     site.change(0, 2)

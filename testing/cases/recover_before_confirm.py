@@ -20,7 +20,7 @@ def check(lab):
     time.sleep(2)
     lab.fault("crash", 0, 1)
     place = ["--config", f"{lab.files}/stratus.toml", "--node", "n0", "--data-dir", f"{lab.files}/n0"]
-    done = do("cluster", "recover", *place, "--without", "n2", "n3", "n4", "--force")
+    done = do("cluster", "recover", *place, "--with", "n0,n1", "--without", "n2", "n3", "n4", "--force")
     lab.fault("restart", 0, 1)
     say(f"status {done.returncode}: {(done.stdout + done.stderr).strip()}")
     time.sleep(14)

@@ -19,7 +19,7 @@ def check(site):
     assert not site.tell(3, "peer", "disable", "198.18.1.7", "--message", "leaks-routes")[0]
     time.sleep(0.5)
     site.kill(0, 1, 2, 3)
-    if not os.environ.get("CONTROL") and not site.recover(0, "n1", "n2")[0]:
+    if not os.environ.get("CONTROL") and not site.recover(0, "n1", "n2", words=["--with", "n0"])[0]:
         return ["n0 goes on alone, without the change that n3 has saved"]
     assert not site.recover(3, "n1", "n2")[0]
     site.give_id(0)

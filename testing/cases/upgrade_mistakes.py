@@ -108,7 +108,7 @@ def mistakes(net):
 
     def silent_cluster_is_recovered():
         pair.new.kill()
-        words = ["cluster", "recover", "--without", "n1,n2", "--force", *pair.new.place(0)]
+        words = ["cluster", "recover", "--with", "n0", "--without", "n1,n2", "--force", *pair.new.place(0)]
         say("  ", *net.stratus(pair.new.hosts[0], *words))
         pair.new.start(0)
         time.sleep(5)

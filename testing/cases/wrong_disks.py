@@ -134,13 +134,14 @@ def rival_stops(site):
     for i in 0, 1:
         site.cut(i, 2, 3, 4)
     site.kill(0, 1)
-    # The command refuses while it hears the real cluster on the peers' segment.
-    assert "is serving" in site.recover(0, "n2", "n3", "n4")[1]
+    # The command refuses, and the new cluster does not form, while n0 hears the real cluster on the peers' segment.
+    assert "is serving" in site.recover(0, "n2", "n3", "n4", words=["--with", "n0,n1"])[1]
     site.lab.on(0, "ip", "link", "set", "peer0", "down")
-    assert not site.recover(0, "n2", "n3", "n4")[0]
-    site.lab.on(0, "ip", "link", "set", "peer0", "up")
+    assert not site.recover(0, "n2", "n3", "n4", words=["--with", "n0,n1"])[0]
     site.give_id(1)
     site.start(0, 1)
+    assert wait_for(lambda: time.sleep(0.2) or not site.do(0, "show", "cluster")[0], 20)
+    site.lab.on(0, "ip", "link", "set", "peer0", "up")
     assert site.settle(0)
     for i in 0, 1:
         site.cut(i)

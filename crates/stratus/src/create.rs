@@ -206,6 +206,14 @@ fn successor(
         known.extend(nodes_in(&own.settings().text, &order.data_dir)?);
     }
     require_stopped(&known, &staying)?;
+    // Only the operator can know of a survivor that those have added, and that is off.
+    ensure!(
+        is_backup || !order.survivors.is_empty() || !old.could_be_changed_by(&order.without),
+        "the nodes that are gone were a majority, and may have added nodes that this disk does not \
+         know; run `stratus cluster recover` with --with and the name of every node that you still \
+         have. If there is no other, add `--with {}`",
+        Vec::from_iter(staying.iter().map(|it| &*it.name)).join(",")
+    );
     let first = old.successor(id, begin_history(settings, rand::random()), version);
     Ok((first, moved.into_iter().map(|it| it.name).collect()))
 }
@@ -524,6 +532,7 @@ mod tests {
         order.without = vec!["n1".into(), "n2".into()];
         assert!(error(&order).contains("the file lists n3"));
         order.without.push("n3".into());
+        order.survivors = vec!["n0".into()];
         assert_eq!(create(&order).unwrap().nodes, ["n0"]);
     }
 
@@ -541,6 +550,19 @@ mod tests {
         }
         order.survivors.push("n2".into());
         assert_eq!(create(&order).unwrap().nodes, ["n0", "n2"]);
+    }
+
+    /// Bug 979.
+    #[test]
+    fn a_recovery_without_a_majority_must_name_the_survivors() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        create(&order).unwrap();
+        order.from = Some(disk::state_in(&order.data_dir));
+        order.without = vec!["n1".into(), "n2".into()];
+        assert!(error(&order).contains("add `--with n0`"));
+        order.survivors = vec!["n0".into()];
+        (0..2).for_each(|_| assert_eq!(create(&order).unwrap().nodes, ["n0"]));
     }
 
     /// Bugs 980 and 981.

@@ -268,6 +268,12 @@ impl DiskFile {
         self.record.identity.cluster
     }
 
+    /// Whether these nodes are a majority, so that no other need have heard of what they have saved since.
+    pub fn could_be_changed_by(&self, names: &[String]) -> bool {
+        let is_other = |node| names.iter().all(|it| NodeId::of(it) != node);
+        self.record.voters.beyond_half(is_other) < 0
+    }
+
     /// Whether it is as the command has created it, and no generation has built on it.
     pub fn is_unused(&self) -> bool {
         self.record.stamp == Stamp::CREATED

@@ -467,7 +467,7 @@ pub(super) enum Cluster {
         /// The nodes that are gone
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', required = true)]
         without: Vec<String>,
-        /// All the nodes that are left. It refuses if this node's disk is too old to know one of them
+        /// All the nodes that are left, which is required if most are gone. It refuses if this node's disk is too old to know one of them
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',')]
         with: Vec<String>,
         /// Without this, it only says what it risks
