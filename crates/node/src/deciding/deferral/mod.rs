@@ -192,9 +192,26 @@ impl Deferral {
             .into_iter()
             .flatten()
             .copied())
-        .filter(move |&it| {
-            sent_by(it, &self.slots, view) < Some(needed) && view.config.peer(it).is_some()
-        })
+        .filter(move |&it| self.lacks(needed, it, view))
+    }
+
+    fn lacks(&self, needed: Table, source: IpAddr, view: &View) -> bool {
+        sent_by(source, &self.slots, view) < Some(needed) && view.config.peer(source).is_some()
+    }
+
+    /// All outages share one partial restart, whose end also gives the restarting peers of each their End-of-RIB.
+    /// So an outage that is over waits for the others, but only as long as P3 allows.
+    fn awaits_outages(&self, needed: Table, view: &View) -> bool {
+        let (waiting, over): (Vec<&Outage>, Vec<_>) =
+            self.outages.with_returns().partition(|outage| {
+                let waited = outage.longest_wait();
+                outage.sources.iter().any(|&it| {
+                    self.lacks(needed, it, view)
+                        && is_within(partial_limit(it, &self.slots, view), waited, needed)
+                })
+            });
+        let limit = first_limit(deferral_time(view).min(ABSENT_SOURCE_DEFERRAL));
+        !waiting.is_empty() && over.iter().all(|it| it.longest_wait() < limit)
     }
 
     pub(super) fn tick(
@@ -275,19 +292,21 @@ impl Deferral {
             RestartStage::AwaitingRestartingPeers => Table::Whole,
             _ => Table::Paused,
         };
-        let is_within = |limit| match needed {
-            Table::Whole => waited < limit,
-            Table::Paused => waited < first_limit(limit),
-        };
         let is_overdue = waited >= longest && !decider.shards.awaits_roas();
         self.warn_of_awaited(view, is_overdue);
-        let awaits_peers = is_within(longest)
-            && (self.short_of(needed, view))
-                .any(|it| !restart.is_partial || is_within(partial_limit(it, &self.slots, view)));
+        let has_time = is_within(longest, waited, needed);
+        let awaits_peers = match restart.is_partial {
+            true => self.awaits_outages(needed, view),
+            false => has_time && self.short_of(needed, view).next().is_some(),
+        };
         let awaits_costs = self
             .producers()
             // One that is restarting too ends its table only after we have ended ours.
-            .filter(|it| it.is_whole || needed == Table::Whole)
+            .filter(|it| {
+                it.is_whole
+                    || needed == Table::Whole
+                    || sent_by(it.address, &self.slots, view) == Some(Table::Whole)
+            })
             .any(|it| decider.shards.lacks_costs_of(it));
         let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
         let wait = self.wait.get_or_insert(Wait {
@@ -302,8 +321,7 @@ impl Deferral {
             wait.stage = Stage::Receiving;
         }
         let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
-        let on_demand =
-            on_demand.filter(|_| has_all && is_within(longest) && self.known.has_served);
+        let on_demand = on_demand.filter(|_| has_all && has_time && self.known.has_served);
         let is_quiet = wait.is_quiet(on_demand, now);
         wait.advance(has_all && is_quiet, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
@@ -356,6 +374,13 @@ fn partial_limit(source: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View)
 /// An absent peer must leave time for those that send their routes only after our End-of-RIB.
 fn first_limit(limit: Duration) -> Duration {
     limit * 5 / 6
+}
+
+fn is_within(limit: Duration, waited: Duration, needed: Table) -> bool {
+    match needed {
+        Table::Whole => waited < limit,
+        Table::Paused => waited < first_limit(limit),
+    }
 }
 
 fn sent_by(peer: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Option<Table> {

@@ -26,6 +26,8 @@ pub(crate) struct Outages {
     /// The peers of those that matter, as the sessions were last told.
     pub(super) cut_off: Arc<BTreeSet<IpAddr>>,
     has_changed: bool,
+    /// That of any peer, and the version of the configuration that it is from.
+    longest_hold_time: Option<(Duration, u64)>,
 }
 
 impl Outage {
@@ -36,6 +38,11 @@ impl Outage {
         self.age = self.age.min(other.age);
         self.returned.extend(other.returned);
         self
+    }
+
+    /// For how long the first peer to return has waited.
+    pub(super) fn longest_wait(&self) -> Duration {
+        self.returned.values().copied().max().unwrap_or_default()
     }
 
     pub(super) fn matters(&self) -> bool {
@@ -106,19 +113,17 @@ impl Outages {
         self.has_changed |= !std::mem::take(&mut self.all).is_empty();
     }
 
-    /// The sources of the outages from which some peer has returned.
-    pub(super) fn awaited(&self) -> impl Iterator<Item = &IpAddr> {
-        let over = self
-            .all
-            .iter()
-            .filter(|it| !it.returned.is_empty() && it.matters());
-        over.flat_map(|it| &it.sources)
+    /// Those from which some peer has returned.
+    pub(super) fn with_returns(&self) -> impl Iterator<Item = &Outage> {
+        (self.all.iter()).filter(|it| !it.returned.is_empty() && it.matters())
     }
 
-    /// For how long the first peer to return has waited.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = &IpAddr> {
+        self.with_returns().flat_map(|it| &it.sources)
+    }
+
     pub(super) fn longest_wait(&self) -> Duration {
-        let waits = (self.all.iter().filter(|it| it.matters())).flat_map(|it| it.returned.values());
-        waits.copied().max().unwrap_or_default()
+        (self.with_returns().map(Outage::longest_wait).max()).unwrap_or_default()
     }
 
     pub(super) fn note_whole(&mut self, is_whole: impl Fn(IpAddr) -> bool) {
@@ -156,14 +161,26 @@ impl Outages {
         self.has_changed = true;
     }
 
+    fn longest_hold_time(&mut self, view: &View) -> Duration {
+        let version = view.map.settings_version;
+        self.longest_hold_time.take_if(|it| it.1 != version);
+        let find = || {
+            let all = view.config.peers().map(|(_, it)| it.group.hold_time);
+            (Duration::from_secs(all.fold(0, u16::max).into()), version)
+        };
+        self.longest_hold_time.get_or_insert_with(find).0
+    }
+
     pub(super) fn tick(&mut self, view: &View) {
         let longest = super::deferral_time(view);
         let had = self.all.len();
+        // Until then another peer of the same outage may time out. A hold timer can stand still for a while.
+        let last_loss = self.longest_hold_time(view) * 5 / 2;
         self.all.retain_mut(|it| {
             it.age += TICK;
             it.returned.values_mut().for_each(|waited| *waited += TICK);
             let is_awaited = it.matters() && !it.returned.is_empty();
-            !longest.is_zero() && (is_awaited || it.age < it.kept_for + longest)
+            !longest.is_zero() && (is_awaited || it.age < last_loss.max(it.kept_for + longest))
         });
         self.has_changed |= self.all.len() < had;
     }

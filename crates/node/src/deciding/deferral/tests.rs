@@ -312,3 +312,68 @@ fn an_outage_passes_to_another_cluster() {
     new.connect(CLIENT, None);
     assert!(new.is_restarting_after(10));
 }
+
+/// Bug 1232.
+#[test]
+fn a_lost_source_is_remembered_until_any_hold_timer_can_have_expired() {
+    let mut node = Node::with(", hold_time = 600", "");
+    node.deferral.handle_loss(PEER, SECOND, &node.view);
+    assert!(!node.is_restarting_after(590));
+    node.deferral.handle_loss(CLIENT, 600 * SECOND, &node.view);
+    assert!(
+        node.deferral
+            .outages
+            .poll_cut_off()
+            .unwrap()
+            .contains(&CLIENT)
+    );
+}
+
+/// Bug 1233.
+#[test]
+fn the_source_of_another_outage_holds_no_client_beyond_p3() {
+    for is_back in [false, true] {
+        let mut node = Node::new();
+        let [source, other] = [9, 10].map(|it| IpAddr::from([10, 0, 0, it]));
+        (node.deferral.known).follow(&BTreeSet::new(), &[source, PEER].into());
+        for pair in [[source, other], [PEER, CLIENT]] {
+            pair.into_iter()
+                .for_each(|it| node.deferral.handle_loss(it, SECOND, &node.view));
+            assert!(!node.is_restarting_after(5));
+        }
+        for peer in [other, CLIENT].into_iter().chain(is_back.then_some(source)) {
+            node.connect(peer, None);
+        }
+        assert!(node.is_restarting_after(1));
+        node.connect(PEER, Some(Table::Whole));
+        node.is_restarting_after(25);
+        let cut_off = node.deferral.outages.poll_cut_off().unwrap();
+        assert_eq!(
+            [CLIENT, other].map(|it| cut_off.contains(&it)),
+            [false, is_back]
+        );
+    }
+}
+
+/// Bug 1252.
+#[test]
+fn routes_wait_for_the_costs_of_a_producer_that_owes_no_end_of_rib() {
+    for (table, stage) in [
+        (Table::Whole, RestartStage::DeferringRoutes),
+        (Table::Paused, RestartStage::AwaitingRestartingPeers),
+    ] {
+        let mut node = Node::with(
+            ", families = ['ipv4', 'bgp-ls']",
+            "igp.routers = ['10.255.0.1']",
+        )
+        .restarted();
+        node.connect(PEER, Some(table));
+        let senders = node.deferral.slots.get_mut(&slot_of(PEER)).unwrap();
+        senders.producers.push(Producer {
+            address: PEER,
+            session: rib::SessionId(1),
+            is_whole: false,
+        });
+        assert_eq!(node.stage_after(10), Some(stage));
+    }
+}

@@ -621,3 +621,16 @@ fn a_silent_peer_that_acknowledges_everything_was_not_cut_off() {
         assert_eq!(cluster.owner.silence(cluster.now).is_some(), was_cut_off);
     }
 }
+
+/// Bug 1231.
+#[test]
+fn a_peer_that_leaves_bytes_unacknowledged_is_cut_off_whatever_its_hold_time() {
+    for hold_time in [0, 90] {
+        let mut cluster = Cluster::new(hold_time, Answer::AllIsWell);
+        cluster.run(1.0);
+        cluster.owner.write_keepalive();
+        cluster.answer = Answer::Nothing;
+        cluster.run(3.0);
+        assert!(cluster.owner.silence(cluster.now) > Some(Duration::from_secs(3)));
+    }
+}
