@@ -24,6 +24,9 @@ const BYTES_PER_SLOT: usize = 24 << 10;
 /// A jumbo frame, or a few segments that a NIC has merged. A longer frame is one of many, and a peer soon probes for those.
 const LONGEST_FRAME_BYTES: usize = 9 << 10;
 
+/// A reset may carry a few words of text. Checking longer ones would make a flood costly.
+const LONGEST_RESET_BYTES: usize = 256;
+
 /// Without an ACK, a peer that was not sending bulk gets no further than this.
 const EARLIER_BYTES_PER_SLOT: usize = 72 << 10;
 const EARLIER_FRAMES_PER_SLOT: usize = 64;
@@ -72,7 +75,8 @@ impl ReplayBuffer {
     pub(crate) fn admits(packet: &wire::Packet<'_>, config: &config::Config) -> bool {
         let is_genuine = || {
             let peer = config.peer(packet.segment.src.ip());
-            segments::check(packet, peer, peer.and_then(segments::password)).is_ok()
+            packet.segment.payload.len() <= LONGEST_RESET_BYTES
+                && segments::check(packet, peer, peer.and_then(segments::password)).is_ok()
         };
         Self::keeps(&packet.segment)
             && (!packet.segment.flags.contains(tcp::Flags::RST) || is_genuine())

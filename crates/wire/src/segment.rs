@@ -12,7 +12,7 @@ use md5::{Digest, Md5};
 use smallvec::SmallVec;
 use tcp::{Flags, Options, Segment, Transmit};
 
-use crate::frame::{Frame, Hop, Mac, TCP_CHECKSUM_AT, field};
+use crate::frame::{Arrival, Frame, Hop, Mac, TCP_CHECKSUM_AT, field};
 use crate::ip::{self, Datagram, Header};
 
 const SEQUENCE_AT: usize = 4;
@@ -47,6 +47,12 @@ pub struct Packet<'a> {
 }
 
 impl<'a> Packet<'a> {
+    /// The segment in a frame that is known to hold TCP.
+    pub fn in_frame(frame: &'a [u8]) -> Option<Self> {
+        let arrival = Arrival::parse(frame)?;
+        Packet::parse(Datagram::parse(&arrival)?, arrival.hop)
+    }
+
     pub(crate) fn parse(datagram: Datagram<'a>, hop: Hop) -> Option<Self> {
         let tcp = TcpSlice::from_slice(datagram.payload).ok()?;
         let (header, payload) = datagram.payload.split_at_checked(tcp.header_len())?;

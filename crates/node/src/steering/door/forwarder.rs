@@ -9,12 +9,13 @@
 //! whose round trip may be all that limits them.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cluster::{Epoch, NodeId, SlotId, slot_of};
-use config::Mode;
-use wire::{Bundler, Frame, Interface, Mac};
+use config::{Config, Mode};
+use wire::{Bundler, Frame, Interface, Mac, Packet};
 
 use crate::replay_buffer::ReplayBuffer;
 use crate::view::{self, View};
@@ -43,6 +44,24 @@ impl Bypass {
     }
 }
 
+/// The configuration, by which resets are checked.
+#[derive(Clone)]
+struct SharedConfig(Arc<Config>);
+
+impl PartialEq for SharedConfig {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for SharedConfig {}
+
+impl std::fmt::Debug for SharedConfig {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Config").finish_non_exhaustive()
+    }
+}
+
 /// All that a [`Forwarder`] needs to know of its interface and of one map.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ForwardingTable {
@@ -53,6 +72,7 @@ pub struct ForwardingTable {
     owners: Vec<Option<Mac>>,
     epochs: Vec<Epoch>,
     pub(super) bypass: Bypass,
+    config: Option<SharedConfig>,
 }
 
 impl ForwardingTable {
@@ -74,6 +94,7 @@ impl ForwardingTable {
             owners: view::all_slots().map(owner_of).collect(),
             epochs: view.map.slots.iter().map(|slot| slot.epoch).collect(),
             bypass,
+            config: Some(SharedConfig(view.config.clone())),
         }
     }
 
@@ -85,6 +106,11 @@ impl ForwardingTable {
     /// The MACs of all nodes.
     pub fn nodes(&self) -> &[Mac] {
         &self.nodes
+    }
+
+    fn is_forged_reset(&self, frame: &[u8]) -> bool {
+        (self.config.as_ref().zip(Packet::in_frame(frame)))
+            .is_some_and(|(config, packet)| !ReplayBuffer::admits(&packet, &config.0))
     }
 
     pub(crate) fn is_from_a_node(&self, frame: &[u8]) -> bool {
@@ -159,8 +185,9 @@ impl Forwarder {
             if !self.urgent.contains(&owner) {
                 self.urgent.push(owner);
             }
-            self.replay_buffer
-                .note(segment.src, sequence, segment.is_reset, frame, now);
+            if !(segment.is_reset && table.is_forged_reset(frame)) {
+                (self.replay_buffer).note(segment.src, sequence, segment.is_reset, frame, now);
+            }
         }
         self.forward(frame, segment.src);
         None
@@ -229,6 +256,7 @@ mod tests {
             owners: vec![owner; cluster::SLOTS],
             epochs: vec![Epoch(epoch); cluster::SLOTS],
             bypass: Bypass::default(),
+            config: None,
         }
     }
 
