@@ -11,8 +11,9 @@ first routes are acknowledged and advertised up to 1.1 s, plus the time of a sav
 Idea: note a peer when its session is established, save additions without the rest, and keep the rest for removals only. To close the
 window altogether, hold a new source's first input until two nodes have saved its address.
 
-CONTROL=1 cuts the power 3 s later."""
+AFTER_S sets the time until the loss of power. CONTROL=1 cuts the power 3 s later."""
 
+import os
 import time
 
 import wiring
@@ -39,7 +40,7 @@ def check(net):
     time.sleep(0.25)
     second = join("198.19.0.3", SECOND)
     assert wait_for(lambda: SECOND in client.table, 20)
-    time.sleep(3.5 if CONTROL else 0.5)
+    time.sleep(3.5 if CONTROL else float(os.environ.get("AFTER_S", "0.5")))
     plant.kill(0, 1, 2)
     for it in client, first, second:
         it.hang_up(True)
