@@ -23,6 +23,8 @@ pub struct OwnFile {
     own: Option<Node>,
     /// That entry has no mistyped key, so what it lacks is meant to be missing.
     is_whole: bool,
+    /// The entry's interface is the file's. That is usually under `[steering]`, which may have the mistake.
+    has_interface: bool,
     certificates: Option<String>,
     folder: PathBuf,
 }
@@ -70,17 +72,16 @@ impl OwnFile {
                 text.get(entry?.get(key).or(common)?.span())?
             ))
         };
-        let keys = [
-            "name",
-            "address",
-            "second_address",
-            "api",
-            "threads",
-            "interface",
-        ];
+        let keys = ["name", "address", "second_address", "api", "threads"];
         let lines = String::from_iter(keys.into_iter().filter_map(line));
-        let alone = Config::parse(&format!("{ANY_ROUTER}\n[[node]]\n{lines}")).ok();
+        let with = |interface: &str| {
+            Config::parse(&format!("{ANY_ROUTER}\n[[node]]\n{lines}{interface}")).ok()
+        };
+        let alone = line("interface").and_then(|it| with(&it));
+        let has_interface = alone.is_some();
+        let alone = alone.or_else(|| with("interface = 'unknown'"));
         OwnFile {
+            has_interface,
             is_whole,
             is_standalone: match within("cluster", "standalone") {
                 Some(it) => it.get_ref().as_bool(),
@@ -114,7 +115,10 @@ impl OwnFile {
             it.second_address = own
                 .second_address
                 .or(it.second_address.filter(|_| !self.is_whole));
-            (it.threads, it.interface) = (own.threads, own.interface);
+            it.threads = own.threads;
+            if self.has_interface {
+                it.interface = own.interface;
+            }
         }
     }
 }
@@ -146,7 +150,7 @@ pub fn addresses_of(text: &str) -> Option<Vec<NodeAddresses>> {
     entries_of(text)
 }
 
-fn entries_of<T: DeserializeOwned>(text: &str) -> Option<Vec<T>> {
+pub(crate) fn entries_of<T: DeserializeOwned>(text: &str) -> Option<Vec<T>> {
     #[derive(Deserialize)]
     struct Nodes<T> {
         node: Vec<T>,
@@ -310,5 +314,29 @@ fn a_stray_line_under_cluster_hides_no_other() {
         std::fs::write(&file, format!("[cluster]\n{lines}\n")).unwrap();
         let read = OwnFile::read(file.path(), "a", usize::MAX);
         assert_eq!(read.is_standalone, expected, "{lines}");
+    }
+}
+
+/// Bug 1276.
+#[test]
+fn a_mistake_under_steering_hides_only_the_interface() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = |steering: &str, port: u16| {
+        format!(
+            "{ANY_ROUTER}\n[steering]\n{steering}\n[[node]]\nname = 'a'\naddress = '10.0.0.1:{port}'"
+        )
+    };
+    for mistake in [
+        "interface = 'e'\ngateways = ['::1'",
+        "interface = 5",
+        "interfce = 'e'",
+    ] {
+        std::fs::write(&file, text(mistake, 2)).unwrap();
+        let read = OwnFile::read(file.path(), "a", usize::MAX);
+        assert!(read.has_entry(), "{mistake}");
+        let mut saved = Config::parse(&text("interface = 'saved'", 1)).unwrap();
+        read.amend(&mut saved);
+        let node = &saved.nodes[0];
+        assert_eq!((&*node.interface, node.address.port()), ("saved", 2));
     }
 }
