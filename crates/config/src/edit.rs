@@ -75,16 +75,49 @@ impl Config {
 
     /// This configuration with other values of `address` and `second_address` for some of its nodes.
     pub fn with_addresses(&self, moved: &[NodeAddresses]) -> Result<Config, Error> {
+        self.edit(|document| set_addresses(document, moved))
+    }
+
+    /// This earlier configuration with the addresses that are `kept` from the `present` one.
+    ///
+    /// Another IP address may be another machine's, so such a node also keeps its zone, interface and gateways,
+    /// with their pins. What it takes from `[steering]` in both versions goes back with that.
+    pub fn with_present_places(
+        &self,
+        present: &Config,
+        kept: &[NodeAddresses],
+    ) -> Result<Config, Error> {
         self.edit(|document| {
+            set_addresses(document, kept)?;
+            let written = crate::own::entries_of::<toml::Table>(present.text())?;
+            let mut pins = BTreeMap::new();
             for entry in node_entries(document)? {
-                let name = entry.get("name")?.as_str()?;
-                let Some(node) = moved.iter().find(|it| it.name == name) else {
+                let old = self.node(entry.get("name")?.as_str()?)?;
+                if !kept
+                    .iter()
+                    .any(|it| it.name == old.name && it.address.ip() != old.address.ip())
+                {
                     continue;
-                };
-                set_address(entry, "address", Some(node.address));
-                set_address(entry, "second_address", node.second_address);
+                }
+                let new = present.node(&old.name)?;
+                let own = written
+                    .iter()
+                    .find(|it| it["name"].as_str() == Some(&old.name))?;
+                set_zone(entry, new);
+                if new.interface != old.interface
+                    && (own.contains_key("interface") || entry.contains_key("interface"))
+                {
+                    entry.insert("interface", value(&new.interface));
+                }
+                if new.gateways != old.gateways
+                    && (own.contains_key("gateways") || entry.contains_key("gateways"))
+                {
+                    set_gateways(entry, new);
+                    let pinned = present.steering.gateway_macs.iter();
+                    pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
+                }
             }
-            Some(())
+            set_pins(document, pins)
         })
     }
 
@@ -121,26 +154,18 @@ impl Config {
                 let Some(new) = file.node(&old.name).filter(|it| names.contains(&it.name)) else {
                     continue;
                 };
-                match &new.zone {
-                    Some(zone) => entry.insert("zone", value(zone)),
-                    None => entry.remove("zone"),
-                };
+                set_zone(entry, new);
                 if new.interface != old.interface {
                     entry.insert("interface", value(&new.interface));
                 }
                 if new.gateways != old.gateways {
-                    let list = Array::from_iter(new.gateways.iter().map(IpAddr::to_string));
-                    entry.insert("gateways", value(list));
+                    set_gateways(entry, new);
                 }
                 let pinned = file.steering.gateway_macs.iter();
                 pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
             }
             pins.retain(|pin| !self.steering.gateway_macs.contains_key(pin.0));
-            for (gateway, mac) in pins {
-                let mac = mac.map(|it| format!("{it:02x}")).join(":");
-                document["steering"]["gateway_macs"][gateway.to_string()] = value(mac);
-            }
-            drop_unused_pins(document)
+            set_pins(document, pins)
         })
     }
 
@@ -229,6 +254,51 @@ fn node_entries(document: &mut DocumentMut) -> Option<Vec<&mut dyn TableLike>> {
     }
 }
 
+/// A configuration whose nodes were replaced. If it pins gateways that only the former nodes had,
+/// it gets the new nodes' `pins` in their place. None unless it is valid TOML with nodes.
+pub fn with_pins_replaced(text: String, pins: &BTreeMap<IpAddr, [u8; 6]>) -> Option<String> {
+    if !text.contains("gateway_macs") {
+        return Some(text);
+    }
+    let pinned = |document: &mut DocumentMut| {
+        let keys = pins_in(document).into_iter().flat_map(|it| it.iter());
+        Vec::from_iter(keys.filter_map(|it| it.0.parse::<IpAddr>().ok()))
+    };
+    let mut document = text.parse().ok()?;
+    let before = pinned(&mut document);
+    drop_unused_pins(&mut document)?;
+    // Release 0.2.0 would refuse to take back a configuration that has gained pins.
+    if pinned(&mut document) != before {
+        set_pins(
+            &mut document,
+            pins.iter().filter(|it| !before.contains(it.0)),
+        )?;
+    }
+    Some(document.to_string())
+}
+
+fn pins_in(document: &mut DocumentMut) -> Option<&mut dyn TableLike> {
+    let steering = document.get_mut("steering")?.as_table_like_mut()?;
+    steering.get_mut("gateway_macs")?.as_table_like_mut()
+}
+
+/// Sets these pins, and drops all that are unused.
+fn set_pins<'a>(
+    document: &mut DocumentMut,
+    pins: impl IntoIterator<Item = (&'a IpAddr, &'a [u8; 6])>,
+) -> Option<()> {
+    for (gateway, mac) in pins {
+        // An IPv6 address has several spellings.
+        let spelled = pins_in(document).and_then(|table| {
+            let mut keys = table.iter().map(|it| it.0.to_owned());
+            keys.find(|it| it.parse() == Ok(*gateway))
+        });
+        let mac = mac.map(|it| format!("{it:02x}")).join(":");
+        document["steering"]["gateway_macs"][spelled.unwrap_or(gateway.to_string())] = value(mac);
+    }
+    drop_unused_pins(document)
+}
+
 /// A configuration is refused if it pins an address that is no gateway.
 fn drop_unused_pins(document: &mut DocumentMut) -> Option<()> {
     let gateways_of = |table: &mut dyn TableLike| {
@@ -248,6 +318,30 @@ fn drop_unused_pins(document: &mut DocumentMut) -> Option<()> {
             unused.retain(|key| !key.parse().is_ok_and(|it| used.contains(&it)));
             unused.iter().for_each(|key| _ = pins.remove(key));
         }
+    }
+    Some(())
+}
+
+fn set_zone(entry: &mut dyn TableLike, node: &crate::Node) {
+    match &node.zone {
+        Some(zone) => entry.insert("zone", value(zone)),
+        None => entry.remove("zone"),
+    };
+}
+
+fn set_gateways(entry: &mut dyn TableLike, node: &crate::Node) {
+    let list = Array::from_iter(node.gateways.iter().map(IpAddr::to_string));
+    entry.insert("gateways", value(list));
+}
+
+fn set_addresses(document: &mut DocumentMut, moved: &[NodeAddresses]) -> Option<()> {
+    for entry in node_entries(document)? {
+        let name = entry.get("name")?.as_str()?;
+        let Some(node) = moved.iter().find(|it| it.name == name) else {
+            continue;
+        };
+        set_address(entry, "address", Some(node.address));
+        set_address(entry, "second_address", node.second_address);
     }
     Some(())
 }
@@ -347,4 +441,28 @@ fn an_outdated_file_replaces_no_pin_and_no_common_gateway() {
     );
     let other = Config::parse(&pinned(1).text().replace("10.0.0.1", "10.0.0.2"));
     assert!(moved(&other.unwrap()).is_err());
+}
+
+/// Bug 1272.
+#[test]
+fn a_kept_address_keeps_its_machines_place_but_nothing_common() {
+    let in_rack = |n: u8| {
+        let text = format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}\n\
+             [steering]\ninterface = 'common{n}'\ngateways = ['10.0.0.{n}']\n\
+             gateway_macs.'10.0.{n}.1' = '02:00:00:00:00:0{n}'\n\
+             [[node]]\nname = 'a'\naddress = '10.1.{n}.1:1'\nzone = 'z{n}'\ninterface = 'e{n}'\ngateways = ['10.0.{n}.1']\n\
+             [[node]]\nname = 'b'\naddress = '10.1.{n}.2:1'\n\
+             [[node]]\nname = 'c'\naddress = '10.1.0.3:{n}'\nzone = 'y{n}'"
+        );
+        Config::parse(&text).unwrap()
+    };
+    let (earlier, present) = (in_rack(1), in_rack(2));
+    let kept = crate::addresses_of(present.text()).unwrap();
+    let result = earlier.with_present_places(&present, &kept).unwrap();
+    let place = |it: &crate::Node| (it.zone.clone(), it.interface.clone(), it.gateways.clone());
+    let expected = [&present.nodes[0], &earlier.nodes[1], &earlier.nodes[2]];
+    assert!(result.nodes.iter().map(place).eq(expected.map(place)));
+    assert_eq!(crate::addresses_of(result.text()).unwrap(), kept);
+    assert_eq!(result.steering.gateway_macs, present.steering.gateway_macs);
 }

@@ -286,8 +286,11 @@ pub fn taken_over(
     );
     let ours = config::with_cluster_of("", &own.text)
         .context("its own configuration is not valid TOML")?;
+    let own_config = Config::shared(&own.text)?;
     let with_our_nodes = |text: &str| {
-        config::with_cluster_of(text, &ours).context("a configuration is not valid TOML")
+        config::with_cluster_of(text, &ours)
+            .and_then(|it| config::with_pins_replaced(it, &own_config.steering.gateway_macs))
+            .context("a configuration is not valid TOML")
     };
     let config = Config::parse(&with_our_nodes(&theirs.text)?)
         .context("it cannot read the configuration in force")?;
@@ -300,7 +303,7 @@ pub fn taken_over(
     }
     Ok(Settings {
         history: history.encode(),
-        ..node::settings_after(own, &*Config::shared(&own.text)?, &config)
+        ..node::settings_after(own, &own_config, &config)
     })
 }
 
@@ -369,6 +372,40 @@ mod tests {
                 assert_eq!(config.nodes.len(), if version < 8 { 4 } else { 3 });
             }
             assert_eq!(former_nodes(saved)[0].0, "n3", "{name}");
+        }
+    }
+
+    /// Bug 1277.
+    #[test]
+    fn the_pins_of_the_old_nodes_gateways_give_way_to_ours() {
+        let in_rack = |n: u8| {
+            format!(
+                "steering.gateway_macs.'10.1.{n}.1' = '02:00:00:00:00:0{n}'\n{}gateways = ['10.1.{n}.1']\n",
+                crate::file(3)
+            )
+        };
+        let own = Config::parse(&in_rack(2)).unwrap();
+        let theirs = handover::Configuration {
+            text: in_rack(1),
+            history: History::decode("")
+                .after(1, &in_rack(3), Entry::at(0))
+                .encode(),
+            version: 2,
+            ..Default::default()
+        };
+        let new = taken_over(
+            &node::settings(&own),
+            1,
+            &theirs,
+            Entry::at(0),
+            String::new(),
+        )
+        .unwrap();
+        for (_, text) in History::decode(&new.history).texts(&new.text) {
+            assert_eq!(
+                Config::parse(text).unwrap().steering.gateway_macs,
+                own.steering.gateway_macs
+            );
         }
     }
 

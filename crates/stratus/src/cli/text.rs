@@ -517,6 +517,7 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     if !outcome.kept_addresses.is_empty() {
         let names = outcome.kept_addresses.join(", ");
         diff += &format!("That version has other addresses for {names}. The present ones stay.\n");
+        diff += "With its IP address, a node keeps its own `zone`, `interface` and `gateways`.\n";
     }
     for unseen in outcome.overwrites.iter().rev() {
         let (version, comment) = (unseen.version, &unseen.comment);

@@ -68,7 +68,15 @@ impl Api {
         if new.nodes.is_empty() {
             return Err(Failure::invalid("the configuration has no [[node]]"));
         }
-        self.require_leave_to_change(&old.config, new).await?;
+        // A shadow may be restored with an unconfirmed change, and no node serves until an expired one is undone.
+        if !matches!(
+            terms,
+            Terms::Rollback {
+                has_timed_out: true
+            }
+        ) {
+            self.require_leave_to_change(&old.config, new).await?;
+        }
         let adds = new.nodes.len() > old.config.nodes.len();
         if matches!(terms, Terms::Usual { .. }) || matches!(terms, Terms::Forced) && adds {
             require_gateways(&old.config, new)?;
@@ -114,7 +122,7 @@ impl Api {
     /// What a rollback to `earlier` puts in force, and the nodes whose addresses that keeps.
     async fn keep_addresses(
         &self,
-        in_force: &Config,
+        in_force: &Arc<Config>,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
         let listening = self.listening(in_force, &earlier).await?;
@@ -123,7 +131,12 @@ impl Api {
         if kept.is_empty() {
             return Ok((earlier, names));
         }
-        let edit = move || earlier.with_addresses(&kept).map(Config::share);
+        let in_force = in_force.clone();
+        let edit = move || {
+            earlier
+                .with_present_places(&in_force, &kept)
+                .map(Config::share)
+        };
         Ok((aside(edit).await??, names))
     }
 
