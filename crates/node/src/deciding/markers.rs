@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use cluster::{LogIndex, NodeId};
 
 use super::decider::Decider;
+use super::export_rate::ExportRate;
 use crate::bus::Bus;
 use crate::bus::messages::ToSessions;
 use crate::clock::TICK;
@@ -108,15 +109,24 @@ impl Sent {
 
 /// The markers that this node has yet to answer. Their senders' credit bounds how many they are.
 pub(super) struct Received {
-    /// Each with the count of decided routes, or of returned proposals, that it waits for.
-    deciding: VecDeque<(u64, NodeId, Marker)>,
-    committing: VecDeque<(u64, NodeId, Marker)>,
+    deciding: VecDeque<Unanswered>,
+    /// Each with the count of returned proposals that it waits for.
+    committing: VecDeque<(u64, Unanswered)>,
     returned: u64,
-    exporting: VecDeque<(LogIndex, NodeId, Marker)>,
+    /// Each with the index that it waits for, and since when.
+    exporting: VecDeque<(LogIndex, Instant, Unanswered)>,
     /// How much of the Loc-RIB each group has sent, and the most that they have been asked about.
     exported: Vec<LogIndex>,
     asked: LogIndex,
     overflows_since: Option<Instant>,
+    pub(super) rate: ExportRate,
+}
+
+struct Unanswered {
+    from: NodeId,
+    marker: Marker,
+    /// The count of decided routes that it follows.
+    turns: u64,
 }
 
 impl Received {
@@ -129,6 +139,7 @@ impl Received {
             exported: vec![LogIndex(0); groups],
             asked: LogIndex(0),
             overflows_since: None,
+            rate: ExportRate::default(),
         }
     }
 
@@ -137,11 +148,16 @@ impl Received {
         self.deciding.clear();
         self.committing.clear();
         self.exporting.clear();
+        self.rate = ExportRate::default();
     }
 
     pub(super) fn add(&mut self, from: NodeId, marker: Marker, decider: &Decider) {
         let turns = decider.shards.turns() + decider.shards.backlog() as u64;
-        self.deciding.push_back((turns, from, marker));
+        self.deciding.push_back(Unanswered {
+            from,
+            marker,
+            turns,
+        });
     }
 
     pub(super) fn handle_applied(&mut self, proposals: usize) {
@@ -167,14 +183,15 @@ impl Received {
         changed: LogIndex,
         mesh: &mut Mesh,
         bus: &mut Bus,
+        now: Instant,
     ) {
         let (turns, returned) = (decider.shards.turns(), self.returned);
-        while let Some((_, from, marker)) = self.deciding.pop_front_if(|it| it.0 <= turns) {
+        while let Some(it) = self.deciding.pop_front_if(|it| it.turns <= turns) {
             let proposed = returned + decider.proposals.in_flight() as u64;
-            self.committing.push_back((proposed, from, marker));
+            self.committing.push_back((proposed, it));
         }
-        while let Some((_, from, marker)) = self.committing.pop_front_if(|it| it.0 <= returned) {
-            self.exporting.push_back((changed, from, marker));
+        while let Some((_, it)) = self.committing.pop_front_if(|it| it.0 <= returned) {
+            self.exporting.push_back((changed, now, it));
             if changed > self.asked {
                 self.asked = changed;
                 bus.tell_all_groups(|| ToSessions::AwaitExport(changed));
@@ -182,8 +199,9 @@ impl Received {
         }
         let exported = self.exported.iter().copied().min().unwrap_or(self.asked);
         let mut answers = BTreeMap::new();
-        while let Some((_, from, marker)) = self.exporting.pop_front_if(|it| it.0 <= exported) {
-            answers.insert(from, marker);
+        while let Some((_, since, it)) = self.exporting.pop_front_if(|it| it.0 <= exported) {
+            answers.insert(it.from, it.marker);
+            self.rate.note_answer(it.turns, since, now);
         }
         for (node, marker) in answers {
             mesh.send(node, &Feed::Passed(marker));

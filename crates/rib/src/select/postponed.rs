@@ -27,7 +27,7 @@ use crate::{
     LocRib, LogIndex, ShardId,
     batch::PartWriter,
     family::TableFormat,
-    limits::{GATHERING_COOLS, POSTPONED_ROUTES, PROVING_COOLS},
+    limits::{GATHERING_COOLS, LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES, PROVING_COOLS},
     loc_rib::{Home, Table},
 };
 
@@ -76,7 +76,7 @@ impl<F: TableFormat> Postponed<F> {
         } else if counts {
             let may_wait = queue.is_fed_a_flood
                 && self.statement == Statement::InForce
-                && self.len() < POSTPONED_ROUTES;
+                && self.len() < queue.most_postponed.unwrap_or(POSTPONED_ROUTES);
             match may_wait {
                 true => self.gathered.push(round::listed::<F>(home(), key)),
                 false => queue.changed.push_back(key.clone()),
@@ -284,6 +284,19 @@ impl Shards {
         let (tables, index) = (&loc_rib.tables, loc_rib.changed());
         (self.tables.ipv4).pace_floods(is_flooded, &tables.ipv4, index);
         (self.tables.ipv6).pace_floods(is_flooded, &tables.ipv6, index);
+    }
+
+    /// Has each shard postpone about so many routes of a family at most.
+    pub fn limit_postponed(&mut self, routes: usize) {
+        let most = Some(routes.clamp(LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES));
+        self.tables.ipv4.dirty_queue.most_postponed = most;
+        self.tables.ipv6.dirty_queue.most_postponed = most;
+    }
+
+    /// Whether floods are being gathered, or have yet to be decided.
+    pub fn has_round(&self) -> bool {
+        let stages = [self.tables.ipv4.rounds.stage, self.tables.ipv6.rounds.stage];
+        !matches!(stages, [Stage::Idle, Stage::Idle])
     }
 
     /// Lets the rounds go on as far as sweeps may, or half as far if some sweep needs room too.

@@ -8,7 +8,7 @@ use rib::{RouteList, RouteWriter};
 use super::parser::Parser;
 use super::reader::Parsed;
 use super::{Core, Session, core_of};
-use crate::bus::messages::{IDLE_BYTES, Offer, Want};
+use crate::bus::messages::{IDLE_BYTES, Offer, Reading, Want};
 use crate::changes::Changes;
 use crate::pacing::{Marker, Passed};
 use crate::sessions::proofs::Proofs;
@@ -124,6 +124,15 @@ impl Session {
         let waits_for_peer = tcp.unsent() > IDLE_BYTES && !tcp.has_data_to_send();
         let is_served = self.fsm.established().is_some() && !waits_for_peer;
         (is_served && self.holds().is_sent_only_changes()).then_some(self.subscription.sent)
+    }
+
+    /// Whether some table is sent in parts, although the peer reads promptly. Export makes the backlogs of
+    /// VPNs wait out a load on purpose, so those do not count.
+    pub(crate) fn has_backlog_of_ours(&self) -> bool {
+        let is_part = |it: rib::Pin| it.span != rib::Span::ALL && !it.family.is_constrained();
+        self.replica.reading == Reading::Prompt
+            && !self.holds().is_level()
+            && self.holds().pins().any(is_part)
     }
 
     /// Whether nothing is left for a step to do, until something happens to the session.

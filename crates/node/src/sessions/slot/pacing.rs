@@ -13,9 +13,11 @@ use rib::SessionId;
 use super::Slots;
 use super::owner::Stage;
 use crate::clock::TICK;
-use crate::pacing::{Marker, Passed};
+use crate::pacing::{LONGEST_EXPORT_WAIT, Marker, Passed};
+use crate::sessions::session::Session;
 
-/// A session that is so many ticks behind has dropped out of the shared passes, and is not waited for.
+/// A session that is so many ticks behind has dropped out of the shared passes, or has had nothing to be sent.
+/// It is waited for only while it has a backlog that we send too slowly.
 const STRAGGLER_TICKS: u32 = 5;
 
 #[derive(Default)]
@@ -26,7 +28,7 @@ pub(super) struct Pacing {
     /// The sessions whose credit waits for each marker.
     out: VecDeque<(Marker, SlotId, SessionId)>,
     /// The indexes that markers wait for, and those that they have waited for lately.
-    awaited: VecDeque<LogIndex>,
+    awaited: VecDeque<(Instant, LogIndex)>,
     lately: VecDeque<(Instant, LogIndex)>,
     /// Those who have not been sent this much are stragglers.
     floor: LogIndex,
@@ -81,7 +83,7 @@ impl Slots {
 
     pub(crate) fn await_export(&mut self, index: LogIndex, now: Instant) {
         self.pacing.has_news = true;
-        self.pacing.awaited.push_back(index);
+        self.pacing.awaited.push_back((now, index));
         self.pacing.lately.push_back((now, index));
     }
 
@@ -93,15 +95,51 @@ impl Slots {
         {
             *floor = index;
         }
-        let floor = *floor;
         let has_sent = std::mem::take(&mut self.output.has_exported);
         (std::mem::take(&mut self.pacing.has_news) || has_sent).then_some(())?;
         self.pacing.awaited.front()?;
-        let sent = self.sessions().filter_map(|session| session.exported());
-        let mut sent = Vec::from_iter(sent.filter(|&index| index >= floor));
-        let quarter = sent.len() / 4;
-        let most = (!sent.is_empty()).then(|| *sent.select_nth_unstable(quarter).1);
-        let is_sent = |index: &mut LogIndex| most.is_none_or(|most| *index <= most);
-        std::iter::from_fn(|| self.pacing.awaited.pop_front_if(is_sent)).last()
+        let sent = |it: &Session| Some((it.exported()?, it.has_backlog_of_ours()));
+        let sent = self.sessions().filter_map(sent).collect();
+        self.pacing.take_exported(sent, now)
+    }
+}
+
+impl Pacing {
+    /// Each session has `sent` up to some index, and has a backlog that is our fault or not.
+    fn take_exported(&mut self, mut sent: Vec<(LogIndex, bool)>, now: Instant) -> Option<LogIndex> {
+        let mut reached = |with_backlogs: bool| {
+            sent.retain(|it| it.0 >= self.floor || with_backlogs && it.1);
+            let quarter = sent.len() / 4;
+            (!sent.is_empty()).then(|| sent.select_nth_unstable(quarter).1.0)
+        };
+        let reached = [reached(true), reached(false)];
+        let is_sent = |&mut (since, index): &mut (Instant, LogIndex)| {
+            reached[usize::from(now >= since + LONGEST_EXPORT_WAIT)].is_none_or(|it| index <= it)
+        };
+        let last = std::iter::from_fn(|| self.awaited.pop_front_if(is_sent)).last();
+        last.map(|(_, index)| index)
+    }
+}
+
+/// Bug 149.
+#[test]
+fn a_marker_waits_a_second_for_stragglers_if_over_a_quarter_are_behind_by_our_fault() {
+    for (behind, is_ours, ms, passes) in [
+        (8, true, 999, false),
+        (3, true, 999, false),
+        (8, true, 1000, true),
+        (2, true, 0, true),
+        (8, false, 0, true),
+    ] {
+        let (start, index) = (Instant::now(), LogIndex(9));
+        let mut pacing = Pacing {
+            awaited: [(start, index)].into(),
+            floor: LogIndex(5),
+            ..Pacing::default()
+        };
+        let mut sent = vec![(LogIndex(1), is_ours); behind];
+        sent.resize(8, (index, false));
+        let taken = pacing.take_exported(sent, start + Duration::from_millis(ms));
+        assert_eq!(taken.is_some(), passes, "{behind}, {is_ours}, {ms} ms");
     }
 }

@@ -74,6 +74,19 @@ fn tables_that_come_together_and_flaps_in_a_row_make_one_proven_decision_for_eac
     assert_eq!(owner.table.postponed_since(), None);
 }
 
+/// Bug 149.
+#[test]
+fn what_export_has_no_time_for_is_not_postponed() {
+    let mut owner = Owner::flooded();
+    owner.shards.limit_postponed(1);
+    owner.flood(&source(Role::Client, 1), Some(1));
+    let postponed = owner.shards.postponed();
+    assert!((1..ROUTES).contains(&postponed));
+    assert_eq!(owner.decisions(true), ROUTES - postponed);
+    owner.decisions(false);
+    assert_eq!(owner.routes_from(&source(Role::Client, 1)), ROUTES);
+}
+
 #[test]
 fn a_round_keeps_the_pace_of_a_sweep_also_in_withdrawals() {
     let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));

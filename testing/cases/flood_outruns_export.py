@@ -1,0 +1,59 @@
+#!/usr/bin/env python3
+"""A flood is acknowledged faster than it can be exported, so clients are late by over 30 s (P3).
+
+A feed sends 600,000 routes. Ten clients each have a long export policy of their own, which stands for a cluster
+that needs about a minute to send all clients one table. They must have it 30 s after the feed's last byte was
+acknowledged.
+
+CONTROL=1: the policies are short.
+"""
+
+import fcntl
+import os
+import random
+import termios
+import time
+
+from common import Peer, config, run, update, wait_for
+from shares import keys
+
+ROUTES, TOGETHER, CLIENTS = int(os.environ.get("ROUTES", 600_000)), 20, 10
+TERMS = 20 if os.environ.get("CONTROL") == "1" else int(os.environ.get("TERMS", 400))
+
+
+def groups():
+    draw, text = random.Random(1), "[memory]\nbudget_mib = 4096\n"
+    for n in range(CLIENTS):
+        text += f'[group.g{n}]\nrole = "client"\nexport = "p{n}"\n[policy.p{n}]\ndefault = "accept"\n'
+        text += f'[[peer]]\naddress = "198.19.0.{n + 1}"\ngroup = "g{n}"\n'
+        for term in range(TERMS):
+            # No index can rule out an expression that has such letters of its own.
+            letters = "".join(chr(ord("a") + int(it)) for it in str(term))
+            match = f'as_path = "_{draw.randrange(1, 60_000)}$|^{letters}$"'
+            text += f'[[policy.p{n}.term]]\nmatch = {{ {match} }}\nthen = {{ action = "reject" }}\n'
+    return text
+
+
+def check(lab):
+    feed = Peer("198.18.1.1", ipv6=False, keep=False)
+    clients = [Peer(f"198.19.0.{n + 1}", ipv6=False, keep=False) for n in range(CLIENTS)]
+    time.sleep(2)
+    table = b"".join(
+        update(feed.attributes(path=[feed.asn, 100_000 + at]), b"".join(it[1] for it in keys(at, TOGETHER)))
+        for at in range(0, ROUTES, TOGETHER)
+    )
+    began = time.monotonic()
+    feed.send(table)
+    assert wait_for(lambda: fcntl.ioctl(feed.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), 400), "input stands still"
+    quiet = time.monotonic()
+    # Each UPDATE gains a LOCAL_PREF.
+    wanted = len(table) + 7 * ROUTES // TOGETHER
+    percent = 100 * min(it.received for it in clients) // wanted
+    wait_for(lambda: all(it.received >= wanted for it in clients), 150)
+    late = time.monotonic() - quiet
+    print(f"acknowledged after {quiet - began:.1f} s with {percent}% exported, and the rest took {late:.1f} s")
+    ended = [f"the session of {it.address} ended: {it.ended}" for it in [feed, *clients] if it.ended]
+    return ended + [f"clients lacked routes for {late:.0f} s after input was quiet"] * (late > 30)
+
+
+run(check, config(rest=groups()), seconds=600)
