@@ -88,6 +88,8 @@ A PE now dials again if a phase has a fault and it has not read a byte, and 4 of
 **The panic has no known cause.** Its message was not kept, so we do not know whether it was a node's. It did not return in over 30 starved runs with backtraces on, though about half of those ended early:
 threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired ([bug 686](bugs/bug-686-starved-load-ends-sessions.md)).
 
+The rig now prints every node's panic before it removes the logs. Two runs on starved cores with overflow checks and debug assertions passed: one with those in the nodes, and one in the lab too.
+
 ## The operator's questions
 
 At first `why`, `show route --to`, the advertised counts and `config diff` asked the update group alone, and so named routes that the filter held back (bug 555).

@@ -28,3 +28,5 @@ the joiner fetched 577 MB, and settled after 16 to 24 s. The clients then needed
 **Cost.** The messages have changed (protocol 15). A question takes up to 60 KB.
 
 **Test.** `rejoin_beside_slow_clients.py`, and `a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest`. The searches of the Loc-RIB and of export now tell several views at once.
+
+`ONE_ORIGIN=1` shows what is left, and is expected to fail. In one run on a machine with a load average of 90, the cluster had not settled after 30 s. No fix was tried: a piece would have to refer to the decisions of earlier pieces.

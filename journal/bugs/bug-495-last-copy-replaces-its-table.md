@@ -30,3 +30,8 @@ repeated one. That goes both ways: a slow bystander that held the same index was
 | **The session records which past it was served by** | One number in each delta, zero but after a skip. A table with another past gives a Cease. |
 
 A skip matters only once the peer has heard of an index after its start, so any node may serve a peer that has not. A joiner that lacks the view gets its skips with the old values, and keeps the session (`loc_rib/skips.rs`).
+
+## What is left has a case
+
+`skipped_log_ends_a_later_takeover.py` ended the session in two runs of two, and its control passed twice. It takes three paused nodes, a slow client, and then the death of the one that returned.
+No fix was tried beyond the options above: a table holds one past for each view, so a standby that keeps the other past for its own sessions can only close this one or answer wrongly.

@@ -86,3 +86,21 @@ None of these runs had a repeat, or ended a bystander's session. No remedy is ke
 **Not tried.** To send a view as its difference from a view that the joiner has, which changes the protocol and how moved routes are dated. To count old values beyond their room against the growers' share.
 
 **Test.** The audit's `all-at-once`, `repeats_under_attack.py`, and `exporting/overflow.rs`.
+
+## With pacing that waits for backlogs
+
+Since [bug 149](bug-149-flood-outruns-export.md), floods wait for prompt clients that have a backlog. These are single runs of the growth attack, at a load average of 30 to 90. They did not alternate.
+
+| | cores | the attack lasted, s | tables right after, s | peak of 320 MiB | a bystander's hold timer expired |
+| --- | --- | --- | --- | --- | --- |
+| before | 3 | 181, 485 | over 30, 4 | 315, 313 | in both |
+| before | 4 | 70, 136 | 16, 24 | 281, 334 | in the second |
+| after | 4 | 116, 68, 123 | 4, 3, 8 | 311, 311, 320 | in none |
+
+Two of the last three still failed, as the cluster did not settle within a minute. No run had a repeat (bug 456). Why one session heard nothing for 9 s was not found (bug 1320).
+
+**One sum for routes and old values was not built.** In a trace of the run of 68 s, the fullest node that was watched reached 299 MiB with 130 for routes and 24 for old values, which is inside their sum of 156.
+So that rule would not have acted. Caches and links had 20 MiB, and 125 were counted nowhere, against 104 for the base and the slack. That part rose by 20 MiB in the five seconds in which
+the joiners entered service and the first growers were closed, and did not fall again. It is the next thing to trace. The first node to restart was `joining` for over 20 s.
+
+`attack_during_restarts.py growth` is expected to fail.

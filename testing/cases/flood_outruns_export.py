@@ -17,8 +17,8 @@ import time
 from common import Peer, config, run, update, wait_for
 from shares import keys
 
-ROUTES, TOGETHER, CLIENTS = int(os.environ.get("ROUTES", 600_000)), 20, 10
-TERMS = 20 if os.environ.get("CONTROL") == "1" else int(os.environ.get("TERMS", 400))
+ROUTES, TOGETHER, CLIENTS = 600_000, 20, 10
+TERMS = 20 if os.environ.get("CONTROL") == "1" else int(os.environ.get("TERMS", "400"))
 
 
 def groups():

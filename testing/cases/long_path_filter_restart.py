@@ -3,7 +3,8 @@
 Then a node is restarted. The shards that move must import all those routes again, and others' changes must still get through in 30 s.
 
 TERMS=40 is the control. PREFIXES=1 UPDATES=60000 gives each route a path of its own, and FORM names another kind of term.
-With the argument `takeover` the customer's node is killed, and with `policy` a last term is added that accepts the routes."""
+With the argument `takeover` the customer's node is killed, and with `policy` a last term is added that accepts the routes.
+With `twice` a second node dies 10 s after the restart, before its shards have new standbys."""
 
 import random
 
@@ -56,6 +57,7 @@ def check(lab):
     {
         "restart": lambda: lab.fault("restart", 1),
         "takeover": lambda: lab.fault("kill", f"owner-of:{customer.address}"),
+        "twice": lambda: (lab.fault("restart", 1), time.sleep(10), lab.fault("kill", 2)),
         "policy": lambda: change_policy(lab),
     }[EVENT]()
     took, accepted = 0, 1 + UPDATES * PREFIXES * (EVENT == "policy")

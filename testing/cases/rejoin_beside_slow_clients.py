@@ -6,6 +6,7 @@ change, the others go, and a node restarts. The cluster must settle within 30 s.
 read on, some of them from the restarted node, and must end with the table of a client that always read.
 
 CONTROL=1: the clients stop reading all at once.
+ONE_ORIGIN=1: one AS originates all routes, by long paths.
 """
 
 import os
@@ -17,6 +18,7 @@ from speakers import both_versions, run_lab, say, settle
 
 ROUTES, CLIENTS, CHECKED = 200_000, 600, 20
 CONTROL = os.environ.get("CONTROL") == "1"
+ONE_ORIGIN = os.environ.get("ONE_ORIGIN") == "1"
 
 
 def field(first, count):
@@ -24,17 +26,17 @@ def field(first, count):
 
 
 def table(feed, first, count, together=5, length=0):
-    """Each UPDATE has an origin AS of its own."""
+    """Each UPDATE has an AS of its own."""
     messages = []
     for at in range(first, first + count, together):
-        attributes = feed.attributes(path=[feed.asn] * (1 + length) + [100_000 + at])
+        attributes = feed.attributes(path=[feed.asn] * (1 + length) + [100_000 + at] + [99_999] * ONE_ORIGIN)
         messages.append(update(attributes, field(at, together)))
     return b"".join(messages)
 
 
 def check(lab):
     feed, prompt = Peer("198.18.1.1", ipv6=False), Peer("198.19.9.1", ipv6=False)
-    feed.send(table(feed, 0, ROUTES, together=200))
+    feed.send(table(feed, 0, ROUTES, together=200, length=200 * ONE_ORIGIN))
     assert wait_for(lambda: len(prompt.routes) == ROUTES, 60), "no table"
     addresses = [f"198.19.{n // 250}.{n % 250 + 1}" for n in range(CLIENTS)]
     clients = [Peer(it, ipv6=False, keep=n < CHECKED, buffer=8192) for n, it in enumerate(addresses)]
