@@ -12,5 +12,6 @@
 
 **The late End-of-RIB.** After 130 s, 84 of 150 still lacked it, and had read 50 to 70 MB each. Urgent routes went by position, so each offer sent the first ranges' changes again, and the rest of the table got what was left.
 Unless the table is calm they now go like any backlog, the oldest first, in half the room. All 150 then had End-of-RIB in that time, at a peak of 303 MiB against 345 (one run).
+In a run of 430 s the nodes stayed between 313 and 338 MiB in the samples from the third minute on, with a peak of 365, and no client was closed.
 
 **Test.** `urgent_routes_under_churn_fill_no_more_than_a_peers_room_and_its_table_ends`, `churn_does_not_lengthen_a_first_table_of_urgent_routes`, and `labelled_churn_closes_reading_clients.py`, also with `FORM=marker`.
