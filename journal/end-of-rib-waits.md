@@ -41,6 +41,6 @@ In the first, P3 wants the routes gone by 30 s, since one reflector that never r
 | The source's host answers a ping or a SYN | Not built. It is silent in both runs above, and a host that answers may never run BGP again. |
 | A silent peer's kernel acknowledged our KEEPALIVEs | Used: that peer was not cut off. It does not help with a loss of power. |
 | Wait `deferral_time` for all | Broke P3 (bug 1153), also for third peers' withdrawals that the client had missed. |
-| **The source has a session again** | Chosen. Its table is then awaited for `deferral_time`. Any other source gets 24 s, in which we dial it four times or more. |
+| **The source has a session again** | Chosen. While its table grows, that is awaited for `deferral_time`. Any other source gets 24 s, in which we dial it four times or more. |
 
 A source with graceful restart needs none of this, as we keep its routes and send them again. A restart of the whole cluster keeps `deferral_time`, as one reflector would defer too (RFC 4724 section 4.1).

@@ -236,8 +236,11 @@ impl Deferral {
             });
         }
         if restart.is_running() && !has_answered {
-            (self.outages).note_whole(|it| {
-                sent_by(it, &self.slots, view) == Some(Table::Whole)
+            (self.outages).note_whole(|it, waited| {
+                let table = sent_by(it, &self.slots, view);
+                table == Some(Table::Whole)
+                    || table.is_some()
+                        && waited >= first_limit(partial_limit(it, &self.slots, view))
                     || view.config.peer(it).is_none()
             });
         }
@@ -365,7 +368,10 @@ fn deferral_time(view: &View) -> Duration {
 
 /// For how long a peer waits for a source that was cut off with it.
 fn partial_limit(source: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Duration {
-    match (slots.get(&slot_of(source))).is_some_and(|it| it.connected.contains_key(&source)) {
+    let is_back =
+        (slots.get(&slot_of(source))).is_some_and(|it| it.connected.contains_key(&source));
+    // Once its table pauses, input is quiet, and P3 counts again.
+    match is_back && sent_by(source, slots, view).is_none() {
         true => deferral_time(view),
         false => deferral_time(view).min(ABSENT_SOURCE_DEFERRAL),
     }

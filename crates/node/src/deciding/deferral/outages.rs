@@ -126,13 +126,14 @@ impl Outages {
         (self.with_returns().map(Outage::longest_wait).max()).unwrap_or_default()
     }
 
-    pub(super) fn note_whole(&mut self, is_whole: impl Fn(IpAddr) -> bool) {
+    pub(super) fn note_whole(&mut self, is_whole: impl Fn(IpAddr, Duration) -> bool) {
         for outage in &mut self.all {
+            let waited = outage.longest_wait();
             outage.whole = outage
                 .sources
                 .iter()
                 .copied()
-                .filter(|&it| is_whole(it))
+                .filter(|&it| is_whole(it, waited))
                 .collect();
         }
     }

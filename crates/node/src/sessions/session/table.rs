@@ -34,6 +34,8 @@ pub(super) struct TableWatch {
     parsed: u64,
     quiet_at: Option<u64>,
     sent: Option<Table>,
+    /// That of the connection, at the last look.
+    age: Duration,
     /// Since when the peer was last silent for too long, and when that was last seen.
     silence: Option<(Instant, Instant)>,
 }
@@ -62,6 +64,7 @@ impl Session {
             self.timers.wake();
             self.timers.expire_keepalive(&self.fsm);
         }
+        self.table.age = self.age(now);
         let is_quiet = self.has_stopped_growing(now);
         self.has_answered(number).then_some(())?;
         self.table.sent = match graceful_restart {
@@ -73,6 +76,10 @@ impl Session {
             }
         };
         self.table.sent
+    }
+
+    pub(crate) fn has_waited_for(&self, time: Duration) -> bool {
+        self.table.age >= time
     }
 
     pub(crate) fn has_paused_table(&self) -> bool {

@@ -6,12 +6,15 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::RestartStage;
 
 use crate::sessions::session::{Session, Withheld};
 use crate::view::View;
+
+/// A router that has restarted may use and announce no route before our End-of-RIB, so an outage in part holds it no longer.
+const RESTARTING_PEER_DEFERRAL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Withholding {
@@ -34,7 +37,8 @@ impl Withholding {
         };
         let was_cut_off = is_just_lost || self.cut_off.contains(&session.address());
         // Restart State does not show that it has kept nothing: FRR sets that for minutes after its start.
-        if !self.concerns_all(view) && !was_cut_off {
+        let is_due = theirs.restarting && session.has_waited_for(RESTARTING_PEER_DEFERRAL);
+        if !self.concerns_all(view) && (!was_cut_off || is_due) {
             return Withheld::Nothing;
         }
         let stage = match self.outage {

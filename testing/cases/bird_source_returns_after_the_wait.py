@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""Bug 928 with two real BIRDs on their default timers. After 13 s of outage beyond the gateway, the client drops all routes that it
+had kept, and lacks them until the source is back, although that lives and is in reach throughout.
+
+The client has the manual's settings, and returns at once. The source has no graceful restart. To it the expiry of its hold timer is
+an error, after which BIRD neither makes nor takes a connection for `error wait time`, by default 60 s.
+
+Promise: H7, as for bug 928. graceful-restart.md states the limit, but not that a default BIRD always misses it.
+Cause: `ABSENT_SOURCE_DEFERRAL` (deciding/deferral/mod.rs) is 24 s since the fix of bug 1153, and no key raises it.
+
+GRACEFUL=1: the source and its group have graceful restart, as that page advises. That does not help, as BIRD lacks the N bit.
+CONTROL=1: the source has `error wait time 5, 5`.
+"""
+
+import os
+import time
+
+from reports import EDGES, Bird, Cluster, group, needs, network, until
+from wiring import CONTROL, main
+
+BIRD = """protocol static { ipv4; %s }
+protocol bgp up { local 198.19.0.%d as 65000; neighbor 198.18.0.1 as 65000; multihop; %s ipv4 { import all; export all; }; }"""
+GRACEFUL = os.environ.get("GRACEFUL") == "1"
+GROUP = "graceful_restart = true\nlong_lived_stale_time = 14_400\nhold_time = 9"
+
+
+def check(net):
+    def count():
+        return client("show route").count("20.0.")
+
+    network(net)
+    sources = group("sources", "client", "ipv4", ["198.19.0.1"], "hold_time = 9\n" + "graceful_restart = true" * GRACEFUL)
+    Cluster(net, 1, group("edges", "client", "ipv4", EDGES, GROUP) + sources).settle()
+    routes = "".join(f"route 20.0.{n}.0/24 blackhole;" for n in range(100))
+    source = Bird(net, 1, BIRD % (routes, 1, "graceful restart on;" * GRACEFUL + "error wait time 5, 5;" * CONTROL))
+    client = Bird(net, 2, BIRD % ("", 2, "graceful restart on; long lived graceful restart on;"))
+    assert until(lambda: count() == 100, 40)
+    time.sleep(3)
+    net.sh(None, "ip link set r-eth1 nomaster")
+    time.sleep(13)
+    assert count() == 100 and "Established" not in client("show protocols") + source("show protocols")
+    net.sh(None, "ip link set r-eth1 master far")
+    if not until(lambda: count() < 100, 70):
+        assert "Established" in source("show protocols")
+        return []
+    since = time.monotonic()
+    assert until(lambda: count() == 100, 70)
+    return [f"the client dropped the routes that it had kept, and lacked them for {time.monotonic() - since:.0f} s"]
+
+
+needs("bird")
+main(check, 200)
