@@ -134,3 +134,9 @@ Terms on communities and prefixes have no index either, so by the times above th
 Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.
 
 **What is still open, in short.** After a node has failed, the shards that move import all their routes again, and decide nothing meanwhile. That is slow if thousands of terms must be tried on each route: those on prefixes or communities, those whose ASes are all in its path, and those that can match without their ASes, each in a way of its own. Expressions that a path has missed are mostly not tried on it again. With 8,000 of the last kind and 40,000 routes, each with a path of its own, others' changes waited 51 s.
+
+## With standby shards
+
+That case now passes: in one run another peer's changes took under 0.1 s, as a shard's standby has imported its routes already.
+The wait returns if a node dies before its shards have standbys again. With `twice`, a second node dies 10 s after the restart, and changes took 66 s. That form is expected to fail.
+By reading, it is the same while memory has no room for standbys, or just after a change of import policy. No further fix was tried.

@@ -12,3 +12,18 @@ At 7e6f84ba, on a machine as busy, the same attack failed in another way. The ki
 No session ended, and tables were right 1.2 s after the input had stopped. The part had passed at ff4447b3, and a regression is not ruled out.
 
 **Test.** `make audit PARTS=all-at-once`.
+
+## A trace, and an attempt
+
+In a run whose tables were right after 9.7 s, the busiest honest source had up to 270 KiB that was not yet acknowledged. The clients were right within about 2 s of its last ACK.
+So the routes wait at their source. By reading, each session falls to the same least credit, whatever its changes cost, and the attackers make the markers' trips long.
+
+[`many-paths-credit.patch`](../../experiments/many-paths-credit.patch) divides the least credit by up to 16 for a peer with a thousand paths to a route. Seconds until the tables were right:
+
+| | without | with |
+| --- | --- | --- |
+| four cores, in turns | 2.4, 5.8 | 3.7, 2.8, 2.2 |
+| two cores each, side by side | 16.1 | 25.5 |
+
+It showed no gain where the cores were short, and was dropped. The attackers wrote about as much there. They are closed over 25 times in a run, and each new session begins with full credit, which may be why.
+No run reached 30 s, nor did two runs of the whole part, at 19 and 15 s. `attack_during_restarts.py thousand` runs the attack, and may fail.

@@ -1,0 +1,12 @@
+# Open: bug 1320, one bystander's hold timer expires during the growth attack
+
+**Found** while [bug 497](bug-497-growers-get-bystanders-closed.md) was traced.
+
+**Seen.** In the audit's `all-at-once: growth`, one of 30 peers read no message for 9 s, and reset its session. Five nodes, the audit and its packet flood had three or four cores of a busy machine.
+It was a different peer in each of three runs of four. In the two whose logs were read, no node had failed or left service in the 25 s before.
+
+**Cause.** Not known. It may be [bug 686](bug-686-starved-load-ends-sessions.md), or loss in the flooded network. The audit itself has not been ruled out.
+
+**Fix.** None was tried. It did not show in three runs on four cores after [the fix of bug 149](bug-149-flood-outruns-export.md), which is too few to tell.
+
+**Test.** `attack_during_restarts.py growth`, on three cores.
