@@ -142,7 +142,18 @@ fn successor(
     let listed = nodes_in(file, &order.file)?;
     let in_file = listed.iter().map(|it| it.name.clone());
     let is_unknown = |name: &String| old.settings().nodes.iter().all(|it| it.name != *name);
-    if let Some(name) = order.survivors.iter().find(|it| is_unknown(it)) {
+    let former = former_nodes(old.settings());
+    let was_removed = |name: &&String| former.iter().any(|it| it.0 == **name);
+    let unlisted = order.survivors.iter().filter(|it| is_unknown(it));
+    // A node that was never listed proves that the source is out of date, so it comes first.
+    if let Some(name) = unlisted.min_by_key(was_removed) {
+        ensure!(
+            !was_removed(&name),
+            "{} records that {name} was removed; move {name} from --with to --without, and add it to \
+             the new cluster later. If {name} rejoined while {} was off, recover on {name} instead",
+            source.display(),
+            order.node
+        );
         bail!(
             "{} does not list {name}, so it is out of date; run this on {name}",
             source.display()
@@ -563,6 +574,22 @@ mod tests {
         assert!(error(&order).contains("add `--with n0`"));
         order.survivors = vec!["n0".into()];
         (0..2).for_each(|_| assert_eq!(create(&order).unwrap().nodes, ["n0"]));
+    }
+
+    /// Bug 1278.
+    #[test]
+    fn a_removed_node_is_no_survivor_and_makes_no_disk_out_of_date() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        create(&order).unwrap();
+        order.from = Some(disk::state_in(&order.data_dir));
+        order.without = vec!["n2".into()];
+        create(&order).unwrap();
+        order.without = vec!["n1".into()];
+        order.survivors = vec!["n0".into(), "n2".into()];
+        assert!(error(&order).contains("move n2 from --with to --without"));
+        order.without.extend(order.survivors.pop());
+        assert_eq!(create(&order).unwrap().nodes, ["n0"]);
     }
 
     /// Bugs 980 and 981.
