@@ -4,10 +4,12 @@
 
 **How it showed.** From 15 s after a restart until 60 s, a client used a last resort in place of its valid paths.
 
-**The cause.** Since the fix of bug 937, routes go out after 15 s, while the saved ROAs waited for `startup_wait`.
+**The cause.** Since the fix of bug 937, routes went out after 15 s, although the validated ones were still held back.
 
-**The fix.** They count after 8 s.
+**The fix.** Clients that have kept routes wait for the ROAs, as in 0.2.0.
 
 **The test.** `late_cache_replaces_kept_routes.py`.
 
-**The cost.** A cache that takes longer finds routes judged by ROAs that were saved a few minutes before the outage. Without an unexpired copy the last resort is still sent, as P3 demands.
+**The cost.** While no cache works after a cold start, those clients get no change for up to `startup_wait`, 60 s by default. That is past P3's 30 s, like the validated routes themselves.
+
+**Wrong guesses.** Using the saved ROAs after 8 s let invalid routes out (bug 1330).

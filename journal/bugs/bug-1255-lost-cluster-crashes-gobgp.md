@@ -1,4 +1,4 @@
-# Bug 1255: the manual's settings for graceful restart crash GoBGP with EVPN
+# Bug 1255: graceful restart crashes GoBGP with EVPN
 
 **Who found it.** A tester of real routers and connectors.
 
@@ -6,8 +6,8 @@
 
 **The cause.** Its own handling of a stale MAC route. Stratus is down then, and sends nothing.
 
-**The fix.** The manual no longer advises graceful restart for that family.
+**The fix.** None, so this is open. The manual advises no graceful restart for such a peer, which a tester saw to avoid the crash.
 
-**The test.** `lost_cluster_crashes_gobgp.py`, which passes once the manual says so.
+**The test.** `lost_cluster_crashes_gobgp.py`, which is expected to fail.
 
-**The cost.** None.
+**Wrong guesses.** Turning it off at GoBGP for EVPN alone does not help (bug 1337).

@@ -2,12 +2,10 @@
 
 **Who found it.** A tester of real routers and connectors.
 
-**How it showed.** The manual named only EVPN.
+**How it showed.** It kept its unicast routes, and no rule.
 
-**The cause.** FRR 8.4 keeps neither when its hold timer expires. Stratus is down then.
+**The cause.** FRR 8.4 drops them when its hold timer expires. Stratus is down then.
 
-**The fix.** The manual names both.
+**The fix.** None, so this is open. The manual names it.
 
-**The test.** `frr_drops_flowspec_in_a_cluster_restart.py`, which passes once the manual says so.
-
-**The cost.** None.
+**The test.** `frr_drops_flowspec_in_a_cluster_restart.py`, which is expected to fail.

@@ -6,8 +6,8 @@
 
 **The cause.** The preview kept the present costs.
 
-**The fix.** If the table would gain or lose a BGP-LS route while costs are learned, the change cannot be previewed. Removing one of two equal producers still can.
+**The fix.** If the table would gain, lose or change a BGP-LS route while costs are learned, the change cannot be previewed. Removing one of two equal producers still can.
 
 **The test.** `filtered_topology_passes_the_loss_guard.py`.
 
-**The cost.** Such a change needs `--allow-loss`. Switching between producers that disagree only on a metric is still previewed with the present costs.
+**The cost.** Such a change needs `--allow-loss`.

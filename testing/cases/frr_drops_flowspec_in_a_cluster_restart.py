@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
 """Bug 949 in another family. An FRR 8.4 client with the manual's settings drops its flowspec rules when the cluster is lost.
 
-Promises: H7 and F2. docs/graceful-restart.md names only EVPN as an exception.
+Promises: H7 and F2.
 Cause: it seems to be a limit of FRR. The case also passes once that page has a line on FRR and flowspec.
 
 CONTROL=1 judges a unicast route instead.
 """
-
-from pathlib import Path
 
 from reports import *
 
@@ -38,10 +36,8 @@ def check(net):
     reflector.kill(*reflector.names)
     assert until(lambda: frr.session()["bgpState"] != "Established", 15)
     time.sleep(2)
-    page = Path(__file__).resolve().parents[2] / "docs/graceful-restart.md"
-    is_told = any("FRR" in it and "flowspec" in it for it in page.read_text().splitlines())
     family = "unicast" if CONTROL else "flowspec"
-    return [f"2 s after its hold timer expired, FRR had dropped its {family} route"] * (not held()[family] and not is_told)
+    return [f"2 s after its hold timer expired, FRR had dropped its {family} route"] * (not held()[family])
 
 
 needs("/usr/lib/frr/bgpd", "vtysh")

@@ -1,14 +1,11 @@
 #!/usr/bin/env python3
 """A GoBGP 3.10 PE with EVPN and the manual's settings for graceful restart crashes when the cluster is lost, and so keeps no route.
 
-Promises: H7 and F2. docs/graceful-restart.md tables the settings, and names no exception for GoBGP.
+Promises: H7 and F2.
 Cause: GoBGP's `handleMacMobility` follows a nil pointer for a stale MAC route, if it has a MAC of its own. Stratus sends nothing wrong.
-The case also passes once that page has a line on GoBGP and EVPN.
 
 CONTROL=1: the PE has no MAC of its own.
 """
-
-from pathlib import Path
 
 from reports import *
 
@@ -31,9 +28,7 @@ def check(net):
     has_crashed = edges[1].process.poll() is not None
     assert has_crashed or has_route()
     say(*re.findall(r"panic: .*|handleMacMobility", edges[1].output())[:2])
-    page = Path(__file__).resolve().parents[2] / "docs/graceful-restart.md"
-    is_told = any("GoBGP" in it and "EVPN" in it for it in page.read_text().splitlines())
-    return ["GoBGP crashed when its hold timer expired"] * (has_crashed and not is_told)
+    return ["GoBGP crashed when its hold timer expired"] * has_crashed
 
 
 needs("gobgpd")

@@ -36,8 +36,6 @@ pub struct Writer {
     pub link_state_changes: usize,
     /// The established sessions that have BGP-LS routes.
     pub producers: Vec<Producer>,
-    /// After a restart, a peer that may have had some has yet to send its table.
-    pub awaits_producer: bool,
 }
 
 /// The end of [`Worker::flush_link_state`].
@@ -99,7 +97,6 @@ impl Worker {
             budget_bytes: view.budget.total_bytes,
             link_state_changes: table.changes()[Family::LinkState as usize],
             producers: stage.producers(),
-            awaits_producer: stage.awaits_producer(),
         })
     }
 

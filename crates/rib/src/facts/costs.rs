@@ -40,7 +40,7 @@ pub struct CostTable {
     pub locations: Vec<LocationId>,
     /// Every prefix that is reached, but for default routes, with its cost from each of those.
     pub rows: BTreeMap<Prefix, Vec<u32>>,
-    /// A producer has yet to return after a restart, so a next hop without a route may be alive.
+    /// A producer has yet to return after a cold start, so a next hop without a route may be alive.
     pub is_partial: bool,
 }
 
@@ -63,8 +63,12 @@ pub struct CostSummary {
     pub doubted_until: Option<u64>,
     /// The same for the death of the root's part of the IGP, while the rest has dropped its links to that.
     pub root_doubted_until: Option<u64>,
-    /// The same for a loss that has come with the departure of one of the `sources`.
-    pub feed_doubted_until: Option<u64>,
+    /// The same for each of the `sources` that has left and taken routers with it.
+    pub departed: BTreeMap<IpAddr, u64>,
+    /// After a cold start: the sources that the costs had before, and how many routers they reached.
+    pub expected: Option<(BTreeSet<IpAddr>, u32)>,
+    /// Until when those are awaited, once the first has returned. Zero once that is over.
+    pub expected_until: Option<u64>,
     /// The peers whose BGP-LS routes have made the costs.
     pub sources: BTreeSet<IpAddr>,
     /// How many routers those have told of, reached or not.

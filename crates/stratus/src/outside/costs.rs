@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::path::Path;
 use std::time::Duration;
 
-use node::{Producer, Writer};
+use node::Writer;
 use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -27,6 +28,8 @@ const DOUBT_TIME: Duration = Duration::from_secs(300);
 const ROOT_DOUBT_TIME: Duration = Duration::from_secs(15);
 /// A site that dies with its producers looks like producers that will return, and P3 allows no longer wait.
 const FEED_DOUBT_TIME: Duration = Duration::from_secs(25);
+/// After a cold start, a producer may take this much longer than the first: RFC 4271's ConnectRetryTime.
+const RETURN_TIME: Duration = Duration::from_secs(120);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
 /// The loss of so many routers is never laid to the feed.
@@ -43,10 +46,9 @@ struct Costs<'a> {
     import: ImportWatch,
     /// That of the costs in force, unless they are an earlier writer's.
     topology: Option<Topology>,
-    awaits_producer: bool,
 }
 
-pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize)) {
+pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes): (bool, usize)) {
     if !learns_igp {
         log.forget(rib::Facts::clear_costs).await;
         return;
@@ -58,8 +60,10 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
         watch: Watch::new(Instant::now()),
         import: ImportWatch::default(),
         topology: None,
-        awaits_producer: false,
     };
+    if costs.summary.routers == 0 && costs.summary.expected.is_none() {
+        costs.summary.expected = super::producers::load(data_dir).await;
+    }
     costs.import.is_uniform(&log.writer().await);
     costs.watch.inherited = costs.summary.trusted.clone();
     let (mut pause, mut published) = (FIRST_PAUSE, Instant::now());
@@ -81,20 +85,15 @@ pub(super) async fn run(log: Log<'_>, (learns_igp, budget_bytes): (bool, usize))
         }
         let is_due =
             (costs.watch).is_due(writer.link_state_changes, &writer.producers, Instant::now());
-        let awaited = costs.awaits_producer;
-        costs.awaits_producer = writer.awaits_producer;
-        if !(is_due || has_new_roots || costs.end_doubt() || awaited != costs.awaits_producer) {
+        if !(is_due || has_new_roots || costs.end_doubt()) {
             continue;
         }
         costs.summary.wanted = roots;
         let table = costs.step(is_uniform, has_new_roots).await;
         let edit = |facts: &mut rib::Facts| {
             facts.set_cost_summary(costs.summary.clone());
-            // The last producer's table ends before all of it is in the Loc-RIB.
-            let is_loading = |it: &Producer| it.is_whole && !costs.summary.weighed.contains(it);
-            let is_partial = costs.awaits_producer
-                || facts.has_partial_costs() && writer.producers.iter().any(is_loading);
             if let Some(table) = table.clone() {
+                let is_partial = costs.summary.expected.is_some();
                 facts.set_costs(CostTable {
                     is_partial,
                     ..table
@@ -121,17 +120,61 @@ fn wanted_roots(writer: &Writer, before: &Roots) -> Roots {
     roots
 }
 
+/// Returns whether a source that has taken routers with it still has time to return.
+fn review_departed(
+    summary: &mut CostSummary,
+    sources: &BTreeSet<IpAddr>,
+    found: &CostSummary,
+    now: Duration,
+) -> bool {
+    let until = |it| {
+        (
+            it,
+            summary
+                .departed
+                .get(&it)
+                .copied()
+                .unwrap_or((now + FEED_DOUBT_TIME).as_secs()),
+        )
+    };
+    summary.departed = summary
+        .sources
+        .difference(sources)
+        .copied()
+        .map(until)
+        .collect();
+    summary.routers > found.routers + FEW_ROUTERS
+        && summary.known_routers > found.known_routers + FEW_ROUTERS
+        && summary.departed.values().any(|&it| it > now.as_secs())
+}
+
+/// The first costs after a cold start are partial until the sources or the routers are back.
+fn review_expected(summary: &mut CostSummary, now: Duration) {
+    let until = summary
+        .expected_until
+        .unwrap_or((now + RETURN_TIME).as_secs());
+    summary.expected.take_if(|(sources, routers)| {
+        sources.is_subset(&summary.sources) || summary.routers >= *routers || now.as_secs() >= until
+    });
+    summary.expected_until = summary.expected.as_ref().and(Some(until));
+}
+
 impl Costs<'_> {
     /// Returns true once, when a time of doubt is over.
     fn end_doubt(&mut self) -> bool {
         let is_over = |until: &&mut u64| (1..=unix_time().as_secs()).contains(*until);
-        let all = [
-            &mut self.summary.feed_doubted_until,
-            &mut self.summary.doubted_until,
-            &mut self.summary.root_doubted_until,
-        ];
-        all.into_iter()
-            .flatten()
+        let CostSummary {
+            doubted_until,
+            root_doubted_until,
+            expected_until,
+            departed,
+            ..
+        } = &mut self.summary;
+        let single = [doubted_until, root_doubted_until, expected_until]
+            .into_iter()
+            .flatten();
+        single
+            .chain(departed.values_mut())
             .find(is_over)
             .map(std::mem::take)
             .is_some()
@@ -199,10 +242,7 @@ impl Costs<'_> {
             read => read,
         };
         // The doubt runs only while a whole feed goes on showing the loss.
-        let doubts = [
-            self.summary.doubted_until.take(),
-            self.summary.feed_doubted_until.take(),
-        ];
+        let doubted_until = self.summary.doubted_until.take();
         let sources = snapshot.as_ref().map(|it| it.sources()).unwrap_or_default();
         let loading = (writer.producers.iter()).filter(|it| !self.watch.trusted.contains(it));
         if let Some(it) = loading.clone().find(|it| sources.contains(&it.address)) {
@@ -222,7 +262,7 @@ impl Costs<'_> {
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
             None => guarded(|| snapshot.topology()),
         };
-        let table = topology.and_then(|it| self.adopt(it, sources, doubts));
+        let table = topology.and_then(|it| self.adopt(it, sources, doubted_until));
         table.map(Some).map_err(Unread::Refused)
     }
 
@@ -230,17 +270,12 @@ impl Costs<'_> {
         &mut self,
         topology: Topology,
         sources: BTreeSet<IpAddr>,
-        [doubted_until, feed_doubted_until]: [Option<u64>; 2],
+        doubted_until: Option<u64>,
     ) -> Result<CostTable, String> {
         let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))?;
         self.summary.root_doubted_until.take_if(|_| !is_disowned);
         let (table, found) = self.costs_in(&topology)?;
-        let before = &self.summary;
-        let is_feed_missing = !before.sources.is_subset(&sources)
-            && before.routers > found.routers + FEW_ROUTERS
-            && before.known_routers > found.known_routers + FEW_ROUTERS;
-        self.summary.feed_doubted_until = is_feed_missing
-            .then(|| feed_doubted_until.unwrap_or((unix_time() + FEED_DOUBT_TIME).as_secs()));
+        let awaits_departed = review_departed(&mut self.summary, &sources, &found, unix_time());
         if self.is_large_loss(&found) || is_disowned && self.summary.routers == 0 {
             // A link that is coming up is one-way too, but no loss begins with it.
             if is_disowned && doubted_until.is_none() {
@@ -249,7 +284,7 @@ impl Costs<'_> {
             }
             let until = doubted_until.unwrap_or((unix_time() + DOUBT_TIME).as_secs());
             self.summary.doubted_until = Some(until);
-            if is_disowned {
+            if is_disowned && self.summary.root_doubted_until != Some(0) {
                 return Err("most of the IGP has dropped its links to the root's part".to_owned());
             } else if unix_time().as_secs() < until {
                 let count = self.summary.routers;
@@ -259,7 +294,7 @@ impl Costs<'_> {
             }
         }
         let summary = &mut self.summary;
-        if summary.feed_doubted_until > Some(unix_time().as_secs()) {
+        if awaits_departed {
             return Err(
                 "routers have vanished together with the peer that told of them".to_owned(),
             );
@@ -272,8 +307,48 @@ impl Costs<'_> {
         }
         (summary.routers, summary.roots) = (found.routers, found.roots);
         (summary.known_routers, summary.sources) = (found.known_routers, sources);
-        (summary.doubted_until, summary.feed_doubted_until) = (None, None);
+        summary.doubted_until = None;
+        summary.departed.clear();
+        review_expected(summary, unix_time());
         self.topology = Some(topology);
         Ok(table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summary(sources: &[u8], routers: u32) -> CostSummary {
+        CostSummary {
+            sources: sources.iter().map(|&it| [10, 0, 0, it].into()).collect(),
+            routers,
+            known_routers: routers,
+            ..CostSummary::default()
+        }
+    }
+
+    #[test]
+    fn each_departed_source_is_awaited_once_for_its_own_time() {
+        let mut last = summary(&[1, 2, 3], 30);
+        let mut waits = |found: CostSummary, at| {
+            review_departed(&mut last, &found.sources, &found, Duration::from_secs(at))
+        };
+        assert!(waits(summary(&[1, 2], 26), 100));
+        assert!(waits(summary(&[1], 22), 121) && waits(summary(&[1], 22), 145));
+        assert!(!waits(summary(&[1, 2], 26), 145));
+        assert!(!waits(summary(&[4], 30), 146));
+    }
+
+    #[test]
+    fn costs_are_partial_until_the_sources_or_the_routers_are_back_or_time_is_up() {
+        let is_partial = |mut found: CostSummary, at| {
+            (found.expected, found.expected_until) =
+                (Some((summary(&[1, 2], 0).sources, 9)), Some(200));
+            review_expected(&mut found, Duration::from_secs(at));
+            found.expected.is_some()
+        };
+        assert!(is_partial(summary(&[1], 5), 199) && !is_partial(summary(&[1], 5), 200));
+        assert!(!is_partial(summary(&[1, 2], 5), 100) && !is_partial(summary(&[1, 3], 9), 100));
     }
 }

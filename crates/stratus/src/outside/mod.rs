@@ -8,6 +8,7 @@
 mod costs;
 mod link_state;
 mod notify;
+mod producers;
 mod questions;
 mod relay;
 mod roas;
@@ -82,8 +83,10 @@ pub(crate) fn start(
                     settings
                 )
                 .await),
+                producers::keep_saved(&handle, &disk.data_dir),
                 while_writer(&handle, of_costs, async |it, settings| costs::run(
                     log(it),
+                    &disk.data_dir,
                     settings
                 )
                 .await),

@@ -22,8 +22,6 @@ const MOST_ROAS: usize = 4_000_000;
 const BUDGET_BYTES_PER_ROA: usize = 1024;
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(16);
-/// Saved ROAs count after so long, which is before a restart replaces the routes that clients have kept.
-const SAVED_WAIT_S: u64 = 8;
 /// However often a cache notifies us.
 const LEAST_QUERY_GAP: Duration = Duration::from_millis(50);
 /// RFC 8210 section 6.
@@ -102,12 +100,9 @@ async fn publish(
         awaited_since: unix_time(),
         ..RoaSummary::default()
     });
-    let mut first_try = Some(summary.awaited_since + SAVED_WAIT_S);
     loop {
         let (now, mut restored) = (unix_time(), None);
-        let is_due =
-            first_try.take_if(|it| now >= *it).is_some() || Some(now) >= deadline(&summary, rpki);
-        if summary.state == RoaState::Awaited && is_due {
+        if summary.state == RoaState::Awaited && Some(now) >= deadline(&summary, rpki) {
             let saved = saved::newest(log.nodes, &disk.data_dir, most_roas).await;
             restored = saved.and_then(|it| restore(&mut summary, rpki, it, now));
         }

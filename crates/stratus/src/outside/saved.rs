@@ -83,7 +83,7 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Di
             };
             drop(facts);
             pause = BETWEEN_SAVES + Duration::from_secs(bytes.len() as u64 / WRITTEN_BYTES_PER_S);
-            let failure = write(&data_dir, bytes).err();
+            let failure = write(&data_dir, FILE, bytes).err();
             if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
                 warn!(%error, "cannot save the ROAs");
             }
@@ -101,16 +101,16 @@ fn encode(facts: &Facts, summary: &RoaSummary) -> Vec<u8> {
     rtr::response(facts.roas(), serial, expire_s)
 }
 
-fn write(data_dir: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
+pub(super) fn write(data_dir: &Path, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
     bytes.extend(xxh3_64(&bytes).to_be_bytes());
-    let (path, mode) = (data_dir.join(FILE), Permissions::from_mode(0o600));
+    let (path, mode) = (data_dir.join(name), Permissions::from_mode(0o600));
     let fresh = path.with_extension("new");
     // On a full disk, the cluster's state needs that room.
     crate::disk::replace([&fresh, &path], &bytes, &data_dir.metadata()?, mode)
         .inspect_err(|_| _ = fs::remove_file(&fresh))
 }
 
-fn read(path: &Path) -> io::Result<Vec<u8>> {
+pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = fs::read(path)?;
     let checksum = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
     match checksum == xxh3_64(&bytes).to_be_bytes() {
@@ -185,7 +185,7 @@ async fn saved_roas_are_found_again_and_a_damaged_file_counts_as_none() {
     };
     let (mut before, mut after) = (Facts::default(), Facts::default());
     before.set_roas(&table);
-    write(folder.path(), encode(&before, &summary)).unwrap();
+    write(folder.path(), FILE, encode(&before, &summary)).unwrap();
     let (at, stream) = open(folder.path()).await.unwrap();
     let saved = load(stream, 2).await.unwrap();
     after.set_roas(&saved.table);

@@ -328,7 +328,11 @@ impl Deferral {
         let is_quiet = wait.is_quiet(on_demand, now);
         wait.advance(has_all && is_quiet, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
-        if restart.stage == RestartStage::DeferringRoutes && waited >= ROUTE_DEFERRAL.min(longest) {
+        // While validated routes are held back, the others would replace better ones that clients have kept.
+        if restart.stage == RestartStage::DeferringRoutes
+            && waited >= ROUTE_DEFERRAL.min(longest)
+            && !decider.shards.awaits_roas()
+        {
             Some(RestartFinding::RoutesAreDue)
         } else if wait
             .overdue_since

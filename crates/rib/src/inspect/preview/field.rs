@@ -155,6 +155,17 @@ impl<'a> Field<'a> {
         start..self.rankings.picks.len()
     }
 
+    /// Whether it is a BGP-LS route that comes, goes or says something else.
+    pub(super) fn changes_topology(&mut self) -> bool {
+        let is_link_state = self.key.family() == bgp::Family::LinkState;
+        let mut says = |side| {
+            let place = self.ranking(side, (LocationId::OWN, 1)).next()?;
+            let path = self.path(side, self.pick(place)).ok()?;
+            Some(bgp::AttrView::new(path.attrs).ok()?.link_state())
+        };
+        is_link_state && says(super::OLD) != says(super::NEW)
+    }
+
     pub(super) fn pick(&self, place: usize) -> usize {
         self.rankings.picks[place]
     }

@@ -92,7 +92,7 @@ impl Tally {
 /// The result of a preview.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {
-    /// The table gains or loses a BGP-LS route.
+    /// The table gains, loses or changes a BGP-LS route.
     pub changes_topology: bool,
     /// The table's first.
     pub(super) tallies: Vec<Tally>,

@@ -151,6 +151,10 @@ impl Preview {
             Some(
                 "an import policy matches on `rpki`, and the ROAs of other `caches` are known only once those are in force",
             )
+        } else if facts.has_partial_costs() && old.common_import() != new.common_import() {
+            Some(
+                "a BGP-LS peer has yet to return, so it is not known which next hops the IGP reaches",
+            )
         } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
         } else {
@@ -220,13 +224,10 @@ impl Preview {
                 importers: &self.importers,
                 rankings: self.rankings.cleared(),
             };
-            let turnover = |it: &Findings| it.table().gained + it.table().lost;
-            let before = turnover(&self.findings);
             for (audience, tally) in self.audiences.iter_mut().zip(&mut self.findings.tallies) {
                 audience.count(&mut field, &mut batch.exported, tally);
             }
-            self.findings.changes_topology |=
-                field.key.family() == Family::LinkState && turnover(&self.findings) != before;
+            self.findings.changes_topology |= field.changes_topology();
             batch.done = end;
             if batch.outcome_bytes + ENTRY_BYTES * batch.exported.len() > REMEMBERED_BYTES {
                 batch.forget();

@@ -127,7 +127,7 @@ impl Api {
         let findings = preview.finish();
         if findings.changes_topology && new.learns_igp() {
             return Err(Failure::conflict(
-                "BGP-LS routes would come or go, and the IGP costs that follow are known only once they have",
+                "BGP-LS routes would change, and the IGP costs that follow are known only once they have",
             ));
         }
         let mut effects = effects(&findings, tried, old);
