@@ -382,6 +382,7 @@ each_of_a_peers_several_paths_is_explained() {
     birdc -s bird2.ctl restart stratus
     await '^(best|lost: higher router id) +198.19.0.2' stratus explain 203.0.113.0/24
     await 'refused on import.* 198.19.0.2 .*65000:2' stratus explain 203.0.113.0/24
+    await '^(best|lost: [a-z ]+) +198.19.0.1' stratus explain 203.0.113.0/24
 }
 
 a_peer_over_its_limit_is_cut_off() {
