@@ -52,6 +52,7 @@ pub use releases::Releases;
 pub use restart::{RestartFinding, RestartReport};
 pub use safety::admission::Admitted;
 pub use safety::formation::Notice;
+pub use safety::lease::SILENT_AFTER;
 pub use safety::record::{DiskFile, Unreadable};
 pub use safety::state::{Declaration, LazyRedundancy, Redundancy};
 pub use settings::{NodeSettings, Settings};

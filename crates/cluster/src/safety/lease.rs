@@ -23,7 +23,7 @@ pub(crate) const LEASE_STEP: Duration = Duration::from_millis(90);
 /// An answer counts towards a quorum for this long after the heartbeat that it answers was sent.
 pub(crate) const QUORUM_LASTS: Duration = Duration::from_millis(400);
 /// Every lease of a minority has ended this long after the cut. P5 names this figure.
-pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(2);
+pub const SILENT_AFTER: Duration = Duration::from_secs(2);
 
 const _: () = {
     let (lease, heartbeat) = (LEASE.as_millis(), Timing::SLOWEST.heartbeat().as_millis());

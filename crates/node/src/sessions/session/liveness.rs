@@ -253,6 +253,11 @@ impl Session {
         if bfd.machine.heard().is_some() && bfd.is_multihop != arrived.is_multihop {
             return;
         }
+        // Packets come through several ingress nodes, so one from before the peer first heard us can
+        // arrive late. A peer that is really down names us after our next packet, or falls silent.
+        if bfd.is_up() && packet.state == State::Down && packet.your_discriminator == 0 {
+            return;
+        }
         self.former_bfd = None;
         (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         let is_still_up =

@@ -351,3 +351,20 @@ fn a_close_counts_as_silence_if_nothing_shows_that_the_router_has_heard_us() {
         assert_eq!(ends.owner.silence(ends.now).is_none(), has_acknowledged);
     }
 }
+
+/// Bug 1234.
+#[test]
+fn a_first_packet_that_arrives_once_bfd_is_up_ends_nothing() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.bfd = None);
+    ends.router = bfd::Session::named(bfd::Timers::symmetric(2 * TICK, 3), 0x7b5d_e6f3);
+    let first = BfdPacket {
+        peer: ends.owner.address(),
+        is_multihop: true,
+        ttl: 64,
+        bytes: ends.router.poll_transmit(ends.now).unwrap().encode(),
+    };
+    ends.run(3 * SECOND);
+    ends.owner.handle_bfd(first, &mut Vec::new(), ends.now);
+    ends.run(SECOND);
+    assert!(ends.owner.fsm.is_routing() && ends.router_has_stayed_up());
+}

@@ -30,6 +30,7 @@ impl Slots {
         self.feeder.follow(view);
         self.deferral.follow(&old, view);
         (self.withholding.outage).take_if(|(number, _)| *number != view.map.restart.number);
+        self.note_former_leases(&old, now);
         self.follow_duty(&old.map.duty, now);
         self.passes.end_if(|it| {
             view.tenure() != old.tenure() || view.map.tenure(it.owner) != Some(it.tenure)

@@ -3,12 +3,13 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::slot_of;
+use cluster::{Role, slot_of};
 
 use super::Slots;
 use crate::peer_bfd::{BfdPacket, Listening, Scope, discriminator};
 use crate::segments::Outbound;
 use crate::sessions::session::{Session, answer_left_up};
+use crate::view::View;
 
 /// Of a peer that has no connection, the last packet is kept for so long.
 const LEFT_UP_TIME: Duration = Duration::from_secs(5);
@@ -45,7 +46,31 @@ impl Slots {
         }
     }
 
+    pub(super) fn note_former_leases(&mut self, old: &View, now: Instant) {
+        let view = &self.view;
+        let is_taken = |&slot: &_| {
+            view.slot(slot).owner == view.me
+                && view.map.role(old.slot(slot).owner) >= Role::Suspended
+        };
+        if self.share.iter().any(is_taken) {
+            self.former_lease_end = Some(now + cluster::SILENT_AFTER);
+        }
+    }
+
+    /// Whether this packet would bring BFD up while a former owner may still tell the peer that it is down.
+    fn is_premature(&mut self, arrived: BfdPacket, now: Instant) -> bool {
+        let begins = |it: bfd::Packet| matches!(it.state, bfd::State::Down | bfd::State::Init);
+        let is_up = |it: &Session| it.replica.bfd_patience().is_some();
+        Some(now) < self.former_lease_end
+            && bfd::Packet::parse(&arrived.bytes).is_some_and(begins)
+            && (self.owned.get_mut(slot_of(arrived.peer)))
+                .is_none_or(|it| it.sessions.find(arrived.peer, is_up).is_none())
+    }
+
     pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, now: Instant) {
+        if self.is_premature(arrived, now) {
+            return;
+        }
         let (peer, key) = (arrived.peer, self.view.map.bfd_key);
         let (Some(packet), Some(owner)) = (
             bfd::Packet::parse(&arrived.bytes),

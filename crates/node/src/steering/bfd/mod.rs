@@ -155,7 +155,13 @@ impl Steering {
             // It is never dropped for want of room, as a later answer would vouch for it.
             BfdMessage::FromPeer(packet) => {
                 *self.bfd.received.entry(from).or_default() += 1;
-                bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
+                // A node that was taken out may have kept it for any time, which only a packet without news can bear.
+                let is_routine = || {
+                    bfd::Packet::parse(&packet.bytes).is_some_and(|it| it.state == bfd::State::Up)
+                };
+                if view.map.role(from) < Role::Suspended || is_routine() {
+                    bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
+                }
             }
             BfdMessage::ToPeer(it) => {
                 door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
