@@ -15,3 +15,4 @@ Open.
 | Never reflect the default | The peer that sent it would lack routes. |
 
 The manual no longer advises `"memberships"` for GoBGP where a peer sends the default.
+Its remedy, a group without `rt-constrain`, is tested by that case with `REMEDY=1`. The PE then receives all VPN routes, unless export policy filters them.

@@ -358,6 +358,9 @@ fn services_are_told_apart_by_distinguisher_and_route_type() {
         "evpn:prefix,rd=65000L:1,tag=0,prefix=10.0.0.0/8",
         "ipv4-mvpn:inter-as,rd=65000:150,as=1",
         "ipv4-labelled:10.0.0.0/8",
+        "ipv4-flowspec:dst=192.0.2.0/24,dport=1|2|3|4|5",
+        "ipv4-flowspec:dst=192.0.2.0/24,dport=1|2|3|4|5|6",
+        "ipv6-flowspec:src=::1/128@64",
     ];
     let keys = keys.map(|it| {
         Destination::of::<bgp::Opaque>(
@@ -368,7 +371,9 @@ fn services_are_told_apart_by_distinguisher_and_route_type() {
         ("rd = ['65000:1']", &[0][..]),
         ("rd = ['65000L:1', '192.0.2.1:*']", &[1, 2]),
         ("rd = ['65000:100-199']", &[3]),
-        ("not.rd = ['*:*']", &[4]),
+        ("not.rd = ['*:*']", &[4, 5, 6, 7]),
+        ("route_type = ['simple-rule']", &[5]),
+        ("route_type = ['complex-rule']", &[6, 7]),
         ("route_type = ['mac-ip', 'prefix']", &[1, 2]),
         ("route_type = [2]", &[1, 3]),
     ] {

@@ -58,6 +58,8 @@ const MASKS: [&str; 4] = ["", "all:", "!", "!all:"];
 
 /// From here on a length takes two bytes.
 const LONG: usize = 0xf0;
+/// FRR has room for so many terms in a component, and resets its session over longer ones.
+const MOST_SIMPLE_TERMS: usize = 5;
 
 struct Flowspec<const AFI: u16, const RD_LEN: usize>;
 
@@ -254,6 +256,23 @@ impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
         let mut reader = Reader::new(key.get(RD_LEN..)?.strip_prefix(&[DESTINATION])?);
         let (prefix, offset) = Self::read_prefix(&mut reader)?;
         (offset == 0).then_some(prefix)
+    }
+
+    /// Rules have no types on the wire. These let policy keep a valid rule from routers that cannot read it.
+    fn route_type(&self, key: &[u8]) -> Option<u8> {
+        let is_complex = |&(kind, bytes): &(u8, &[u8])| match kind {
+            DESTINATION | SOURCE => {
+                Self::read_prefix(&mut Reader::new(bytes)).is_some_and(|it| it.1 > 0)
+            }
+            _ => terms(&mut Reader::new(bytes)).is_some_and(|it| it.len() > MOST_SIMPLE_TERMS),
+        };
+        Some(1 + u8::from(key.len() >= LONG || Self::components(key)?.iter().any(is_complex)))
+    }
+
+    fn route_type_name(&self, number: u8) -> Option<&'static str> {
+        ["simple-rule", "complex-rule"]
+            .get(usize::from(number).checked_sub(1)?)
+            .copied()
     }
 
     fn is_urgent(&self, _: &[u8]) -> bool {

@@ -337,12 +337,14 @@ fn as_target(text: At<String>, what: &str) -> Checked<At<String>> {
     Ok(target)
 }
 
-/// A name is that of one family's type. A number stands for that type in every family that has it.
+/// A name is that of one family's type. A number stands for that type in every family that has it on the wire.
 fn route_types(text: &At<String>) -> Checked<Vec<(Family, u8)>> {
     let of_family =
         |family: Family| (1..).map_while(move |it| Some((family, it, family.route_type_name(it)?)));
     let all = || Family::ALL.into_iter().flat_map(of_family);
-    let meant = all().filter(|&(_, number, name)| **text == name || text.parse() == Ok(number));
+    let meant = all().filter(|&(family, number, name)| {
+        **text == name || text.parse() == Ok(number) && !family.is_flowspec()
+    });
     let meant = Vec::from_iter(meant.map(|(family, number, _)| (family, number)));
     if meant.is_empty() {
         let names = std::collections::BTreeSet::from_iter(all().map(|it| it.2));
