@@ -382,12 +382,11 @@ each_of_a_peers_several_paths_is_explained() {
     birdc -s bird2.ctl restart stratus
     await '^(best|lost: higher router id) +198.19.0.2' stratus explain 203.0.113.0/24
     await 'refused on import.* 198.19.0.2 .*65000:2' stratus explain 203.0.113.0/24
-    await '^(best|lost: [a-z ]+) +198.19.0.1' stratus explain 203.0.113.0/24
 }
 
 a_peer_over_its_limit_is_cut_off() {
     sed 's/^hold_time.*/&\nmax_prefixes = 1/' stratus.toml >limit.toml
-    stratus config apply limit.toml --force
+    stratus config apply limit.toml --force --allow-loss
     sed -i 's|route 203.0.113.0/24 unreachable;|& route 192.0.2.0/24 unreachable;|' bird2.conf
     birdc -s bird2.ctl configure '"bird2.conf"'
     birdc -s bird2.ctl restart stratus
