@@ -11,6 +11,6 @@
 **Not chosen.** The preview could name the peers exactly. But a rollback and `--allow-loss` skip it, and after 15 s it covers only a sample.
 
 **Cost.** The sum is a bound. If ADD-PATH peers' fullest prefixes are different ones, and have over 4,096 paths together, every change of import policy or costs names the peers with over eight.
-A peak lasts as long as the session. Each new ADD-PATH path has its prefix's paths counted. An answer between nodes has two more fields (protocol 15).
+A peak lasts as long as the session. Each new ADD-PATH path has its prefix's paths counted. An answer between nodes has two more fields (protocol 16).
 
 **Test.** `opened_import_closes_an_unnamed_peer.py` and `a_change_of_import_names_the_peers_that_a_shared_limit_may_close`. The limit of a shard was not tried on real nodes.

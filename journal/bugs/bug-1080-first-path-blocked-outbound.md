@@ -10,4 +10,4 @@
 
 **The test.** `connections_also_leave_a_path_that_has_failed_only_outbound`, and the case `first_path_blocked_outbound_loses_a_node`.
 
-**The cost.** One byte in each heartbeat, in version 15 of the protocol.
+**The cost.** One byte in each heartbeat, in version 16 of the protocol.

@@ -6,7 +6,7 @@
 
 **Cause.** Announcements precede withdrawals only within a home. That came from a route's lowest target, which can differ between two PEs.
 
-**Fix.** A route that appears takes the home of the route that it may replace. Each node indexes the live routes by their key without the distinguisher, and by target unless they are MACs (`loc_rib/siblings.rs`).
+**Fix.** A route that appears takes the home of the route that it may replace. Each node indexes the live routes by their key without the distinguisher, and by target, which MACs need not share (`loc_rib/siblings.rs`).
 The shard's owner looks there, and names the home in its batch (`select/homes.rs`). So nodes need not agree on the index, and no message changes.
 The case then had no gap in 12,000 MAC moves, nor in 60,000 of VPN prefixes with site targets, nor in 60,000 with changed targets (one run each).
 
@@ -20,7 +20,7 @@ The case then had no gap in 12,000 MAC moves, nor in 60,000 of VPN prefixes with
 **Left.** Two routes can still lie apart, and a slow client then has the gap:
 
 - if both appear within one commit of the log, or the new one is decided after the old one's withdrawal, which only EVPN rules out;
-- if 16 routes to the prefix share the target, or 16 to the MAC exist;
+- if 16 routes to the prefix share the target, or 16 to the MAC exist and it keeps no target;
 - unless they are MACs, if they shared none of their first eight targets when the later one appeared, or another VPN's route to that prefix at another PE shared as many.
 
 **Test.** `select/tests/homes.rs`, and `moved_route_is_withdrawn_first.py`. Its `FAMILY=vpn HOW=disjoint` shows what is open.

@@ -82,6 +82,12 @@ impl Worker {
         kinds
     }
 
+    /// Whether the configuration in force is known to have no `igp.routers`.
+    pub fn ignores_igp(&self) -> bool {
+        let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
+        decider.is_some_and(|(view, _)| !view.config.learns_igp())
+    }
+
     /// None unless this node is the one to fetch them.
     pub fn writer(&self) -> Option<Writer> {
         let (stage, loc_rib) = (&self.deciding.as_ref()?.stage, self.bus.threads.loc_rib());

@@ -21,6 +21,8 @@ const MOST_TARGETS: usize = 8;
 /// A target that so many routes to one prefix share most likely spans VPNs with overlapping addresses.
 /// In one home, every filter would have to search them all.
 const MOST_SIBLINGS: u16 = 16;
+/// A MAC is also found without a common target. Its real targets still tell tenants apart that use the same one.
+const ANY_TARGET: u64 = 0;
 /// Growing one part is a short step.
 const PARTS: usize = 256;
 
@@ -36,10 +38,12 @@ impl Traits {
     fn of<F: TableFormat>(key: &F::Key, decision: Decision<'_>) -> Option<Traits> {
         let attrs = AttrView::new(decision.best()?.attrs).ok()?;
         Some(Traits {
-            targets: match F::is_unique_without_rd(key) {
-                true => SmallVec::from_slice(&[0]),
-                false => attrs.route_targets().take(MOST_TARGETS).collect(),
-            },
+            targets: (F::is_unique_without_rd(key)
+                .then_some(ANY_TARGET)
+                .into_iter())
+            .chain(attrs.route_targets())
+            .take(MOST_TARGETS)
+            .collect(),
             next_hop: (spread(SecretHash.hash_one(attrs.next_hop())) >> 48) as u16,
         })
     }

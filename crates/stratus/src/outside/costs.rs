@@ -85,7 +85,7 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         }
         let is_due =
             (costs.watch).is_due(writer.link_state_changes, &writer.producers, Instant::now());
-        if !(is_due || has_new_roots || costs.end_doubt()) {
+        if !(is_due || has_new_roots || costs.end_doubt() || costs.forget_removed(&writer.config)) {
             continue;
         }
         costs.summary.wanted = roots;
@@ -154,7 +154,9 @@ fn review_expected(summary: &mut CostSummary, now: Duration) {
         .expected_until
         .unwrap_or((now + RETURN_TIME).as_secs());
     summary.expected.take_if(|(sources, routers)| {
-        sources.is_subset(&summary.sources) || summary.routers >= *routers || now.as_secs() >= until
+        // A missing producer may itself be one of the routers.
+        let missing = sources.difference(&summary.sources).count() as u32;
+        missing == 0 || summary.routers + missing >= *routers || now.as_secs() >= until
     });
     summary.expected_until = summary.expected.as_ref().and(Some(until));
 }
@@ -178,6 +180,16 @@ impl Costs<'_> {
             .find(is_over)
             .map(std::mem::take)
             .is_some()
+    }
+
+    /// Returns whether an expected source is no longer configured.
+    fn forget_removed(&mut self, config: &config::Config) -> bool {
+        (self.summary.expected.as_mut()).is_some_and(|(sources, _)| {
+            sources
+                .extract_if(.., |&it| config.peer(it).is_none())
+                .count()
+                > 0
+        })
     }
 
     /// Brings the summary up to date, and returns the new costs if there are any.
@@ -254,6 +266,10 @@ impl Costs<'_> {
         let spare = loading.filter(|it| !it.is_whole);
         self.summary.weighed = self.watch.trusted.iter().chain(spare).copied().collect();
         let snapshot = snapshot?;
+        if sources.is_empty() {
+            // The others' time begins when the first is back.
+            self.summary.departed.clear();
+        }
         let ended =
             (sources.iter()).find(|&&it| writer.producers.iter().all(|one| one.address != it));
         let topology = match ended {

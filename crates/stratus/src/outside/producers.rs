@@ -29,9 +29,16 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
     loop {
         tokio::time::sleep(ROLE_POLL).await;
         let (reply, answer) = oneshot::channel();
-        let call = move |worker: &mut node::Worker, _| drop(reply.send(worker.facts()));
+        let call = move |worker: &mut node::Worker, _| {
+            drop(reply.send((worker.facts(), worker.ignores_igp())))
+        };
         handle.workers[handle.threads.of_deciding()].send_quietly(Letter::Call(Box::new(call)));
-        let present = answer.await.ok().flatten().and_then(|facts| {
+        let (facts, ignores_igp) = answer.await.unwrap_or_default();
+        if last.take_if(|_| ignores_igp).is_some() {
+            let path = data_dir.join(FILE);
+            aside(move || std::fs::remove_file(path)).await;
+        }
+        let present = facts.filter(|_| !ignores_igp).and_then(|facts| {
             let summary = facts
                 .cost_summary()
                 .filter(|it| it.routers > 0 && it.expected.is_none())?;

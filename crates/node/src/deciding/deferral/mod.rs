@@ -331,7 +331,7 @@ impl Deferral {
         // While validated routes are held back, the others would replace better ones that clients have kept.
         if restart.stage == RestartStage::DeferringRoutes
             && waited >= ROUTE_DEFERRAL.min(longest)
-            && !decider.shards.awaits_roas()
+            && !(decider.shards.awaits_roas() && view.config.validates())
         {
             Some(RestartFinding::RoutesAreDue)
         } else if wait

@@ -311,5 +311,5 @@ fn caches(config: &Config) -> &[String] {
 
 /// Whether some import policy may be shown the ROAs of another cache.
 fn has_other_caches(old: &Config, new: &Config) -> bool {
-    caches(old) != caches(new) && new.peers().any(|(_, it)| it.group.import.validates())
+    caches(old) != caches(new) && new.validates()
 }

@@ -119,3 +119,16 @@ fn vpns_that_share_addresses_and_a_management_target_mostly_keep_their_own_homes
     let places = (1..=100).map(|n| announce(&mut owner, n as u8, &vpn(n), &[n, 9999]));
     assert!(BTreeSet::from_iter(places).len() > 80);
 }
+
+/// Bug 1360.
+#[test]
+fn a_mac_of_many_tenants_has_one_place_in_each() {
+    let mut owner = Owner::new();
+    let [old, new] = [1, 2].map(|pe| {
+        Vec::from_iter((1..=20).map(|tenant| {
+            let name = format!("evpn:mac-ip,rd={pe}:{tenant},tag=0,mac=02:00:00:00:00:01");
+            announce(&mut owner, pe, &name, &[tenant])
+        }))
+    });
+    assert_eq!(old, new);
+}

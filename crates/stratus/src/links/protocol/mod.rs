@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 15,
-    oldest: 15,
+    version: 16,
+    oldest: 16,
 };
 
 impl Protocol {
