@@ -565,20 +565,20 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 912 | [a label without its bottom-of-stack bit made a default route](bugs/bug-912-label-without-bottom-bit.md) | **open** |
 | 913 | [a route that moves to another PE is withdrawn from a slow client first](bugs/bug-913-moved-route-is-withdrawn-first.md) | **open** |
 | 914 | [a first table holds up the changes of other families](bugs/bug-914-first-table-holds-up-other-families.md) | mended |
-| 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | **open in part** |
+| 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | mended |
 | 916 | [the withdrawal of an old VPLS block took the new one away](bugs/bug-916-old-vpls-block.md) | mended |
 | 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | **open** |
 | 918 | [the originated default route lacks ONLY_TO_CUSTOMER](bugs/bug-918-originated-default-lacks-otc.md) | mended |
-| 919 | [a router was sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | **open** |
-| 920 | [a membership that import rejects still brings routes](bugs/bug-920-rejected-membership-counts.md) | **open** |
+| 919 | [a router was sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | mended |
+| 920 | [a membership that import rejects still brings routes](bugs/bug-920-rejected-membership-counts.md) | not a bug |
 | 921 | [a VPN route refresh went unanswered in a session's first minute](bugs/bug-921-refresh-waits-for-memberships.md) | mended |
 | 922 | [a restarted PE and Stratus each waited for the other's End-of-RIB](bugs/bug-922-restarted-pe-waits-a-minute.md) | mended |
 | 923 | [a PE on IPv6 was sent memberships with an IPv4 next hop](bugs/bug-923-membership-next-hop.md) | mended |
-| 924 | [`accept_own` sent nothing back to a non-client, and nobody said so](bugs/bug-924-accept-own-for-non-clients.md) | **open** |
+| 924 | [`accept_own` sent nothing back to a non-client, and nobody said so](bugs/bug-924-accept-own-for-non-clients.md) | mended |
 | 925 | [a reset right behind the KEEPALIVE dropped stale routes](bugs/bug-925-quick-second-reset-drops-stale-routes.md) | mended |
 | 926 | [a quick restart of the cluster failed a live peer's BFD](bugs/bug-926-quick-cluster-restart-fails-bfd.md) | mended |
 | 927 | [a growing table counted as complete](bugs/bug-927-growing-table-counts-as-complete.md) | mended |
-| 928 | [an outage beyond the gateway ended kept routes](bugs/bug-928-outage-beyond-the-gateway-ends-kept-routes.md) | **open in part** |
+| 928 | [an outage beyond the gateway ended kept routes](bugs/bug-928-outage-beyond-the-gateway-ends-kept-routes.md) | mended |
 | 929 | [a short outage of the links deferred nothing](bugs/bug-929-short-link-outage-defers-nothing.md) | mended |
 | 930 | [End-of-RIB came before the ROAs](bugs/bug-930-end-of-rib-comes-before-the-roas.md) | mended |
 | 931 | [End-of-RIB came before the costs had all producers' tables](bugs/bug-931-end-of-rib-before-the-igp-is-whole.md) | mended |
@@ -600,7 +600,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 947 | [a move made a restart a collision](bugs/bug-947-move-makes-a-restart-a-collision.md) | mended |
 | 948 | [the manual promised too much of an early BoRR](bugs/bug-948-early-refresh-keeps-omitted-routes.md) | mended |
 | 949 | [FRR dropped EVPN routes in a restart](bugs/bug-949-frr-drops-evpn-in-a-cluster-restart.md) | mended |
-| 950 | [a dead designated router stayed the root](bugs/bug-950-dead-root.md) | **open in part** |
+| 950 | [a dead designated router stayed the root](bugs/bug-950-dead-root.md) | mended |
 | 951 | [a busy IGP withdrew the routes of living PEs](bugs/bug-951-torn-topology.md) | mended |
 | 952 | [a change of import policy published half a topology](bugs/bug-952-import-change-learns-half-an-igp.md) | mended |
 | 953 | [a border router that redistributed the root's loopback became the root](bugs/bug-953-another-advertiser-becomes-the-root.md) | mended |
@@ -629,7 +629,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 976 | [the restart of a node that was no voter ended every session](bugs/bug-976-node-without-a-vote-stops-the-cluster.md) | mended |
 | 977 | [a rollback that was not saved exited with 0](bugs/bug-977-unsaved-rollback-succeeds.md) | mended |
 | 978 | [a file with two `id` lines started the old cluster](bugs/bug-978-second-id-line-revives-the-old-cluster.md) | mended |
-| 979 | [a recovery on a node that had missed a growth lost confirmed changes](bugs/bug-979-recovery-from-before-a-growth.md) | **open in part** |
+| 979 | [a recovery on a node that had missed a growth lost confirmed changes](bugs/bug-979-recovery-from-before-a-growth.md) | mended |
 | 980 | [a recovery went ahead beside nodes that answered on their second addresses](bugs/bug-980-recovery-ignores-the-second-address.md) | mended |
 | 981 | [a long list before the first heading turned a recovery's check off](bugs/bug-981-long-list-turns-the-check-off.md) | mended |
 | 982 | [pinned gateways barred a recovery, a restore and a removal](bugs/bug-982-pinned-gateways-bar-a-recovery.md) | mended |
@@ -644,24 +644,24 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 991 | [going back revived the IGP costs of the first hand-over](bugs/bug-991-going-back-revives-old-igp-costs.md) | mended |
 | 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | **open** |
 | 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | **open in part** |
-| 994 | [slow disks stretched a hand-over's pause to 20 s](bugs/bug-994-slow-disks-outlast-the-pause.md) | **open** |
-| 995 | [the new cluster waited 5 s for one frozen node of the old](bugs/bug-995-lost-machine-delays-the-takeover.md) | **open** |
-| 996 | [the new cluster closed slow clients just after a hand-over](bugs/bug-996-backlog-gets-slow-clients-closed.md) | **open** |
+| 994 | [slow disks stretched a hand-over's pause to 20 s](bugs/bug-994-slow-disks-outlast-the-pause.md) | mended |
+| 995 | [the new cluster waited 5 s for one frozen node of the old](bugs/bug-995-lost-machine-delays-the-takeover.md) | mended |
+| 996 | [the new cluster closed slow clients just after a hand-over](bugs/bug-996-backlog-gets-slow-clients-closed.md) | mended |
 | 997 | [the backup of a released cluster was restored as a silent cluster](bugs/bug-997-restore-is-silent.md) | mended |
 | 998 | [a released cluster confirmed a `peer disable`](bugs/bug-998-released-cluster-confirms-a-disable.md) | mended |
 | 999 | [a hand-over made the shadow's unconfirmed change permanent](bugs/bug-999-hand-over-confirms-a-trial.md) | mended |
-| 1000 | [`--if-revision` was no exact compare-and-swap](bugs/bug-1000-if-revision-is-not-exact.md) | **open** |
-| 1001 | [a rollback gave a stopped node its old address back](bugs/bug-1001-rollback-moves-a-stopped-node-back.md) | **open** |
-| 1002 | [one full disk after a restore was called a majority](bugs/bug-1002-one-full-disk-after-a-restore.md) | **open** |
+| 1000 | [`--if-revision` was no exact compare-and-swap](bugs/bug-1000-if-revision-is-not-exact.md) | mended |
+| 1001 | [a rollback gave a stopped node its old address back](bugs/bug-1001-rollback-moves-a-stopped-node-back.md) | mended |
+| 1002 | [one full disk after a restore was called a majority](bugs/bug-1002-one-full-disk-after-a-restore.md) | mended |
 | 1003 | [`dump mrt /dev/stderr 2>>archive` replaced the archive](bugs/bug-1003-dump-replaces-an-appended-file.md) | mended |
 | 1004 | [`config check` quoted a password from a list](bugs/bug-1004-bracket-shows-a-password.md) | mended |
-| 1005 | [the audit trail had another cluster's commands, and lacked one of its own](bugs/bug-1005-audit-is-not-the-clusters.md) | **open** |
-| 1006 | [`stratus upgrade` was in no audit trail](bugs/bug-1006-upgrade-is-not-audited.md) | **open** |
-| 1007 | [`init` made a certificate that no node accepts](bugs/bug-1007-init-signs-with-a-key-that-does-not-fit.md) | **open** |
-| 1008 | [the manual's change of tokens left a node without any](bugs/bug-1008-new-tokens-on-a-node.md) | **open** |
-| 1009 | [a node's own address was accepted as an ingress address](bugs/bug-1009-ingress-address-of-a-node.md) | **open** |
-| 1010 | [a released cluster listed its last version under the next number](bugs/bug-1010-released-cluster-misnumbers-its-history.md) | **open** |
-| 1011 | [`cluster recover` and `cluster create` did not say where they had kept the old state](bugs/bug-1011-recovery-does-not-name-the-kept-state.md) | **open** |
+| 1005 | [the audit trail had another cluster's commands, and lacked one of its own](bugs/bug-1005-audit-is-not-the-clusters.md) | mended |
+| 1006 | [`stratus upgrade` was in no audit trail](bugs/bug-1006-upgrade-is-not-audited.md) | mended |
+| 1007 | [`init` made a certificate that no node accepts](bugs/bug-1007-init-signs-with-a-key-that-does-not-fit.md) | mended |
+| 1008 | [the manual's change of tokens left a node without any](bugs/bug-1008-new-tokens-on-a-node.md) | mended |
+| 1009 | [a node's own address was accepted as an ingress address](bugs/bug-1009-ingress-address-of-a-node.md) | mended |
+| 1010 | [a released cluster listed its last version under the next number](bugs/bug-1010-released-cluster-misnumbers-its-history.md) | mended |
+| 1011 | [`cluster recover` and `cluster create` did not say where they had kept the old state](bugs/bug-1011-recovery-does-not-name-the-kept-state.md) | mended |
 | 1012 | [previews and searches took long-lived stale routes for fresh ones](bugs/bug-1012-loss-guard-counts-on-stale-routes.md) | mended |
 | 1013 | [a new `ttl_security` ended a session by its BFD, unannounced](bugs/bug-1013-ttl-security-ends-a-session-by-bfd.md) | mended |
 | 1014 | [a change that cut peers off was not previewed](bugs/bug-1014-lost-gateway-passes-the-loss-guard.md) | mended |
@@ -671,22 +671,22 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1018 | [the stale routes of a peer that a change resets were not counted as lost](bugs/bug-1018-reset-of-an-absent-peer-passes-the-loss-guard.md) | mended |
 | 1019 | [the loss guard let a peer lose all its routes if they were few](bugs/bug-1019-default-only-client-passes-the-loss-guard.md) | mended |
 | 1020 | [`--force` turned the loss guard off](bugs/bug-1020-force-for-a-fresh-file-skips-the-loss-guard.md) | mended |
-| 1021 | [a change of import policy closed peers that `diff` had not named](bugs/bug-1021-import-passes-a-shared-limit.md) | **open** |
+| 1021 | [a change of import policy closed peers that `diff` had not named](bugs/bug-1021-import-passes-a-shared-limit.md) | mended |
 | 1022 | [the preview kept a filter of route targets that the change removes](bugs/bug-1022-diff-keeps-a-removed-rt-filter.md) | mended |
 | 1023 | [the preview ignored a change of `igp.routers`](bugs/bug-1023-diff-ignores-a-change-of-routers.md) | mended |
 | 1024 | [`diff` put a total loss on one line with a small one](bugs/bug-1024-diff-hides-a-total-loss-in-a-shared-line.md) | mended |
 | 1025 | [a membership could not be looked up as it is printed](bugs/bug-1025-membership-cannot-be-looked-up.md) | mended |
-| 1026 | [a peer whose memberships are awaited is said to lag](bugs/bug-1026-prompt-peer-is-said-to-lag.md) | **open** |
-| 1027 | [`show policy` counted for a group's last peer alone](bugs/bug-1027-show-policy-counts-the-last-peer.md) | **open** |
+| 1026 | [a peer whose memberships are awaited is said to lag](bugs/bug-1026-prompt-peer-is-said-to-lag.md) | mended |
+| 1027 | [`show policy` counted for a group's last peer alone](bugs/bug-1027-show-policy-counts-the-last-peer.md) | mended |
 | 1028 | [`show policy` counted paths that nobody is offered](bugs/bug-1028-show-policy-counts-paths-that-nobody-is-offered.md) | mended |
 | 1029 | [`show route --to` lists AIGP for an eBGP peer](bugs/bug-1029-aigp-is-listed-for-ebgp.md) | mended |
-| 1030 | [flaps were forgotten after rolling restarts](bugs/bug-1030-flaps-are-forgotten.md) | **open** |
-| 1031 | [faulty UPDATEs vanished in a move](bugs/bug-1031-faulty-updates-vanish-in-a-move.md) | **open** |
+| 1030 | [flaps were forgotten after rolling restarts](bugs/bug-1030-flaps-are-forgotten.md) | mended |
+| 1031 | [faulty UPDATEs vanished in a move](bugs/bug-1031-faulty-updates-vanish-in-a-move.md) | mended |
 | 1032 | [a disabled peer lost its group and description](bugs/bug-1032-disabled-peer-loses-its-name.md) | mended |
-| 1033 | [an address with `--rd` or `--family` gave every covering prefix](bugs/bug-1033-no-longest-match-with-a-family.md) | **open** |
-| 1034 | [`events` left out sessions without a word](bugs/bug-1034-events-omit-sessions.md) | **open** |
-| 1035 | [the originated default route was in every RPKI state](bugs/bug-1035-own-default-in-every-rpki-state.md) | **open** |
-| 1036 | [`doctor` passed a kernel that forwards IPv6](bugs/bug-1036-doctor-misses-ipv6-forwarding.md) | **open** |
+| 1033 | [an address with `--rd` or `--family` gave every covering prefix](bugs/bug-1033-no-longest-match-with-a-family.md) | mended |
+| 1034 | [`events` left out sessions without a word](bugs/bug-1034-events-omit-sessions.md) | mended |
+| 1035 | [the originated default route was in every RPKI state](bugs/bug-1035-own-default-in-every-rpki-state.md) | mended |
+| 1036 | [`doctor` passed a kernel that forwards IPv6](bugs/bug-1036-doctor-misses-ipv6-forwarding.md) | mended |
 | 1037 | [the manual's command for a peer's memberships listed none](bugs/bug-1037-manual-lists-no-memberships.md) | mended |
 | 1038 | [`import` printed the secret of a key chain](bugs/bug-1038-import-prints-a-key-string.md) | mended |
 | 1039 | [a variable of `+10` without quotes set the value](bugs/bug-1039-bare-plus-in-a-variable-sets-the-value.md) | mended |
@@ -720,17 +720,17 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1067 | [`compare --mrt` blamed policy for a family that the dump lacked](bugs/bug-1067-compare-blames-birds-policy-for-ipv6.md) | mended |
 | 1068 | [`compare` minded the order of an AS_SET](bugs/bug-1068-compare-minds-the-order-of-a-set.md) | mended |
 | 1069 | [PEs with many memberships hung every node in turn](bugs/bug-1069-large-filters-change-together.md) | mended |
-| 1070 | [routes with 64 targets delay other PEs' new memberships](bugs/bug-1070-many-targets-make-memberships-late.md) | **open** |
+| 1070 | [routes with 64 targets delay other PEs' new memberships](bugs/bug-1070-many-targets-make-memberships-late.md) | mended |
 | 1071 | [one flowspec rule reset FRR clients every two seconds](bugs/bug-1071-path-ids-in-flowspec.md) | mended |
 | 1072 | [a valid flowspec rule reset FRR](bugs/bug-1072-valid-flowspec-rule-resets-frr.md) | **open** |
 | 1073 | [a reflected default membership crashed GoBGP](bugs/bug-1073-reflected-default-ends-gobgp.md) | **open** |
 | 1074 | [a peer in a node's subnet followed a redirect to that node](bugs/bug-1074-peer-in-the-rack-follows-a-redirect.md) | **open** |
-| 1075 | [a rolling restart outran the fabric](bugs/bug-1075-rolling-restart-outruns-the-fabric.md) | **open** |
-| 1076 | [a signed peer without a hold timer could never return](bugs/bug-1076-signed-peer-without-hold-timer-never-returns.md) | **open** |
-| 1077 | [an interface that was deleted and created again ended the node](bugs/bug-1077-interface-made-anew.md) | **open** |
+| 1075 | [a rolling restart outran the fabric](bugs/bug-1075-rolling-restart-outruns-the-fabric.md) | mended |
+| 1076 | [a signed peer without a hold timer could never return](bugs/bug-1076-signed-peer-without-hold-timer-never-returns.md) | mended |
+| 1077 | [an interface that was deleted and created again ended the node](bugs/bug-1077-interface-made-anew.md) | mended |
 | 1078 | [long keys of withdrawn routes take every node past its budget](bugs/bug-1078-withdrawn-long-keys.md) | mended |
 | 1079 | [the guarantees misstated how soon some hung threads are noticed](bugs/bug-1079-hung-thread-is-noticed-late.md) | **open** |
-| 1080 | [a first path that failed in one direction lost a node](bugs/bug-1080-first-path-blocked-outbound.md) | **open** |
+| 1080 | [a first path that failed in one direction lost a node](bugs/bug-1080-first-path-blocked-outbound.md) | mended |
 | 1081 | [beside slow clients, a restarted node takes minutes to rejoin](bugs/bug-1081-slow-rejoin-beside-slow-clients.md) | **open in part** |
 | 1100 | [new memberships keep End-of-RIB away](bugs/bug-1100-memberships-keep-end-of-rib-away.md) | mended |
 | 1101 | [a change of AIGP repeats routes on eBGP](bugs/bug-1101-aigp-change-repeats-routes.md) | mended |
@@ -744,9 +744,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1114 | [long-lived stale BGP-LS routes kept a dead PE in use](bugs/bug-1114-stale-topology-keeps-a-dead-pe.md) | **open** |
 | 1115 | [an idle collector that rebooted still counted as up](bugs/bug-1115-rebooted-collector.md) | mended |
 | 1116 | [an early Cease dropped stale routes](bugs/bug-1116-early-cease-drops-stale-routes.md) | mended |
-| 1117 | [producers that ended in turn left half an IGP](bugs/bug-1117-feeds-that-end-in-turn.md) | **open** |
+| 1117 | [producers that ended in turn left half an IGP](bugs/bug-1117-feeds-that-end-in-turn.md) | mended |
 | 1118 | [the cluster's own outage counted as a producer's quiet](bugs/bug-1118-outage-passes-for-a-whole-igp.md) | mended |
-| 1119 | [a reconnection forgot that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | **open** |
+| 1119 | [a reconnection forgot that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | mended |
 | 1120 | [a loss of power forgot a new source](bugs/bug-1120-power-loss-forgets-a-new-source.md) | **open** |
 | 1121 | [a restore on spare machines went ahead beside the running cluster](bugs/bug-1121-restore-elsewhere-ignores-the-running-cluster.md) | mended |
 | 1122 | [a mistake outside `[cluster]` kept a cluster of one down](bugs/bug-1122-mistake-hides-the-cluster-table.md) | mended |
@@ -764,11 +764,11 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1150 | [a cut trunk failed BFD on the segment](bugs/bug-1150-trunk-cut-fails-bfd-on-the-segment.md) | mended |
 | 1151 | [a restarting router was told not to wait](bugs/bug-1151-restarting-router-is-told-not-to-wait.md) | mended |
 | 1152 | [enabling BFD again ended a session](bugs/bug-1152-bfd-enabled-again-ends-a-session.md) | mended |
-| 1153 | [a dead neighbour kept a refresh and End-of-RIB away](bugs/bug-1153-dead-neighbour-keeps-a-refresh-away.md) | **open** |
+| 1153 | [a dead neighbour kept a refresh and End-of-RIB away](bugs/bug-1153-dead-neighbour-keeps-a-refresh-away.md) | mended |
 | 1154 | [a bystander used up the deferral](bugs/bug-1154-bystander-uses-up-the-deferral.md) | mended |
-| 1155 | [a hand-over forgot who was cut off](bugs/bug-1155-hand-over-forgets-who-was-cut-off.md) | **open** |
-| 1156 | [disabled BFD expired at the peer](bugs/bug-1156-disabled-bfd-expires-at-the-peer.md) | **open in part** |
-| 1157 | [a young FRR lost its kept routes](bugs/bug-1157-young-frr-loses-its-kept-routes.md) | **open** |
+| 1155 | [a hand-over forgot who was cut off](bugs/bug-1155-hand-over-forgets-who-was-cut-off.md) | mended |
+| 1156 | [disabled BFD expired at the peer](bugs/bug-1156-disabled-bfd-expires-at-the-peer.md) | mended |
+| 1157 | [a young FRR lost its kept routes](bugs/bug-1157-young-frr-loses-its-kept-routes.md) | mended |
 | 1160 | [a link that came up moved the root to the other site](bugs/bug-1160-rising-link-kills-the-root.md) | mended |
 | 1161 | [a withdrawn feed revived an old topology](bugs/bug-1161-withdrawn-feed-revives-an-old-igp.md) | mended |
 | 1162 | [refreshing a stale topology withdrew living PEs](bugs/bug-1162-refreshed-stale-topology.md) | mended |
@@ -798,16 +798,16 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1202 | [a node's own `interface` barred the hand-over](bugs/bug-1202-own-interface-bars-the-hand-over.md) | mended |
 | 1203 | [a switch's "land" filter barred the hand-over](bugs/bug-1203-land-filter-bars-the-hand-over.md) | mended |
 | 1204 | [a rollback kept a mistyped address](bugs/bug-1204-rollback-keeps-a-mistyped-address.md) | mended |
-| 1205 | [a node that was off during a downgrade took the record for forged](bugs/bug-1205-downgrade-drops-the-secrets.md) | **open** |
-| 1206 | [a stray line under `[cluster]` kept a cluster of one down](bugs/bug-1206-stray-line-under-cluster.md) | **open** |
+| 1205 | [a node that was off during a downgrade took the record for forged](bugs/bug-1205-downgrade-drops-the-secrets.md) | mended |
+| 1206 | [a stray line under `[cluster]` kept a cluster of one down](bugs/bug-1206-stray-line-under-cluster.md) | mended |
 | 1207 | [the cases `rival_stops` could not set up their split brain](bugs/bug-1207-rival-stops-cannot-run.md) | mended |
 | 1210 | [inherited BFD closed a returning peer](bugs/bug-1210-inherited-bfd-closes-a-returning-peer.md) | mended |
-| 1211 | [a reset still hid a Cease from the operator](bugs/bug-1211-reset-still-hides-a-notification.md) | **open** |
+| 1211 | [a reset still hid a Cease from the operator](bugs/bug-1211-reset-still-hides-a-notification.md) | mended |
 | 1212 | [two closes passed for an outage](bugs/bug-1212-two-closes-pass-for-an-outage.md) | mended |
-| 1220 | [one family's churn keeps another's burst behind a slow first table](bugs/bug-1220-churn-keeps-a-burst-behind.md) | **open** |
-| 1221 | [a cache behind a dead one passed the loss guard](bugs/bug-1221-cache-behind-a-dead-one.md) | **open** |
+| 1220 | [one family's churn keeps another's burst behind a slow first table](bugs/bug-1220-churn-keeps-a-burst-behind.md) | mended |
+| 1221 | [a cache behind a dead one passed the loss guard](bugs/bug-1221-cache-behind-a-dead-one.md) | mended |
 | 1222 | [a burst of changes waits for a slow client's whole refresh](bugs/bug-1222-burst-waits-for-a-slow-refresh.md) | **open** |
-| 1223 | [going back to 0.2.0 missed the next hop of memberships](bugs/bug-1223-going-back-misses-a-next-hop.md) | **open** |
+| 1223 | [going back to 0.2.0 missed the next hop of memberships](bugs/bug-1223-going-back-misses-a-next-hop.md) | mended |
 | 1230 | [a group is sent another group's choice of a membership's path](bugs/bug-1230-core-is-sent-anothers-memberships.md) | mended |
 | 1231 | [a short outage ended kept routes](bugs/bug-1231-short-outage-ends-kept-routes.md) | mended |
 | 1232 | [an outage forgot its first source](bugs/bug-1232-outage-forgets-its-first-source.md) | mended |
@@ -816,14 +816,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1235 | [an owner that was cut off told its former peers that BFD was down](bugs/bug-1235-cut-off-owner-says-bfd-is-down.md) | mended |
 | 1250 | [after a restart, the first producer's part of the IGP withdrew the others' routes](bugs/bug-1250-late-producer-withdraws-routes.md) | mended |
 | 1251 | [a late RPKI cache had kept routes replaced by worse ones](bugs/bug-1251-late-cache-replaces-kept-routes.md) | mended |
-| 1252 | [late costs sent clients to a dead PE](bugs/bug-1252-late-costs-send-clients-to-a-dead-pe.md) | mended |
+| 1252 | [late costs sent clients to a dead PE](bugs/bug-1252-late-costs-send-clients-to-a-dead-pe.md) | **open** |
 | 1253 | [a silent address hid the other addresses of a cache](bugs/bug-1253-dead-address-hides-a-cache.md) | mended |
-| 1254 | [a location in a second IGP instance gets no costs](bugs/bug-1254-location-in-another-instance.md) | mended |
-| 1255 | [graceful restart crashes GoBGP with EVPN](bugs/bug-1255-lost-cluster-crashes-gobgp.md) | mended |
-| 1256 | [FRR drops flowspec rules when the cluster is lost](bugs/bug-1256-frr-drops-flowspec-in-a-restart.md) | mended |
+| 1254 | [a location in a second IGP instance gets no costs](bugs/bug-1254-location-in-another-instance.md) | **open** |
+| 1255 | [graceful restart crashes GoBGP with EVPN](bugs/bug-1255-lost-cluster-crashes-gobgp.md) | **open** |
+| 1256 | [FRR drops flowspec rules when the cluster is lost](bugs/bug-1256-frr-drops-flowspec-in-a-restart.md) | **open** |
 | 1257 | [producers that returned in turn withdrew the last area's routes](bugs/bug-1257-feeds-that-return-in-turn.md) | mended |
 | 1258 | [a restarted producer withdrew its area](bugs/bug-1258-restarted-producer-withdraws-its-area.md) | mended |
-| 1259 | [a change of ROAs delays new IGP costs](bugs/bug-1259-new-roas-keep-a-dead-pe.md) | mended |
+| 1259 | [a change of ROAs delays new IGP costs](bugs/bug-1259-new-roas-keep-a-dead-pe.md) | **open** |
 | 1270 | [clients that could not return passed the loss guard](bugs/bug-1270-locked-out-clients-pass-the-loss-guard.md) | mended |
 | 1271 | [filtering a BGP-LS producer passed the loss guard](bugs/bug-1271-filtered-topology-passes-the-loss-guard.md) | mended |
 | 1272 | [a rollback after a restore brought back the former machines' gateways](bugs/bug-1272-rollback-brings-old-gateways.md) | mended |
@@ -836,9 +836,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1279 | [an imported eBGP map began with LOCAL_PREF 100](bugs/bug-1279-ebgp-preference.md) | mended |
 | 1280 | [an imported `0:0` matched no route](bugs/bug-1280-internet-community.md) | mended |
 | 1281 | [a shadow that was restored with an expired change never served](bugs/bug-1281-expired-change-on-a-shadow.md) | mended |
-| 1300 | [a burst of new routes waits for its turn in a slow first table](bugs/bug-1300-new-routes-wait-for-a-slow-table.md) | mended |
+| 1300 | [a burst of new routes waits for its turn in a slow first table](bugs/bug-1300-new-routes-wait-for-a-slow-table.md) | **open** |
 | 1310 | [`upgrade force` woke a cluster beside one that served](bugs/bug-1310-force-beside-a-serving-cluster.md) | mended |
-| 1320 | [# Open: bug 1320, one bystander's hold timer expires during the growth attack](bugs/bug-1320-silent-session-under-growth.md) | mended |
+| 1320 | [# Open: bug 1320, one bystander's hold timer expires during the growth attack](bugs/bug-1320-silent-session-under-growth.md) | **open** |
 | 1325 | [an imported subtraction stopped at 0, where BIRD's wraps around](bugs/bug-1325-bird-wraps-around.md) | mended |
 | 1330 | [saved ROAs let an invalid route out](bugs/bug-1330-saved-roas-let-an-invalid-route-out.md) | mended |
 | 1331 | [partial costs passed the loss guard](bugs/bug-1331-partial-costs-pass-the-loss-guard.md) | mended |
@@ -846,22 +846,32 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1333 | [a flapping producer kept a dead site in use](bugs/bug-1333-flapping-producer-keeps-a-dead-site.md) | mended |
 | 1334 | [the dead root of a large site froze the costs for good](bugs/bug-1334-dead-root-of-a-large-site.md) | mended |
 | 1335 | [without graceful restart, no producer was awaited](bugs/bug-1335-restart-awaits-no-plain-producer.md) | mended |
-| 1336 | [areas of one or two routers leave with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | mended |
+| 1336 | [areas of one or two routers leave with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | **open** |
 | 1337 | [the manual's advice did not keep GoBGP from crashing](bugs/bug-1337-gobgp-crashes-despite-the-advice.md) | mended |
 | 1338 | [discarding the BGP-LS attribute passed the loss guard](bugs/bug-1338-stripped-metrics-pass-the-loss-guard.md) | mended |
-| 1339 | [partial costs replace kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | mended |
+| 1339 | [partial costs replace kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | **open** |
 | 1340 | [a second lost producer got only the rest of the first one's time](bugs/bug-1340-second-lost-feed-gets-no-wait.md) | mended |
-| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | mended |
-| 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | mended |
+| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | **open** |
+| 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | **open** |
 | 1347 | [a growing feed held a rebooted router](bugs/bug-1347-growing-feed-holds-a-rebooted-router.md) | mended |
-| 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | mended |
-| 1349 | [our AdminDown ends the routes that BIRD has kept](bugs/bug-1349-admin-down-ends-kept-routes.md) | mended |
-| 1350 | [a second crash forgets that BFD was up](bugs/bug-1350-second-crash-forgets-that-bfd-was-up.md) | mended |
+| 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | **open** |
+| 1349 | [our AdminDown ends the routes that BIRD has kept](bugs/bug-1349-admin-down-ends-kept-routes.md) | **open** |
+| 1350 | [a second crash forgets that BFD was up](bugs/bug-1350-second-crash-forgets-that-bfd-was-up.md) | **open** |
 | 1351 | [another outage's source kept End-of-RIB away](bugs/bug-1351-other-outage-keeps-end-of-rib-away.md) | mended |
 | 1360 | [a MAC that many tenants use was withdrawn before its new route](bugs/bug-1360-mac-of-many-tenants.md) | mended |
+| 1370 | [a rollback believes a replaced machine](bugs/bug-1370-rollback-believes-a-replaced-machine.md) | **open** |
+| 1371 | [a rollback brings back the old gateways of `[steering]`](bugs/bug-1371-rollback-brings-old-common-gateways.md) | **open** |
+| 1372 | [`import` refused every BIRD reflector of VPN routes](bugs/bug-1372-import-refuses-every-bird-vpn-reflector.md) | mended |
+| 1373 | [an imported `summary-only` let the specifics out](bugs/bug-1373-imported-summary-only-lets-specifics-out.md) | mended |
+| 1374 | [one failover let a second cluster form](bugs/bug-1374-one-failover-lets-a-forgotten-shadow-form.md) | mended |
+| 1375 | [a takeover without the command is not audited](bugs/bug-1375-takeover-without-the-command-is-not-audited.md) | **open** |
 | 1395 | [a cache that no policy used held routes back](bugs/bug-1395-unused-cache-holds-all-routes.md) | mended |
 | 1396 | [an old list of producers turned tracking off](bugs/bug-1396-old-producers-turn-tracking-off.md) | mended |
 | 1397 | [a removed producer was still awaited](bugs/bug-1397-removed-producer-is-still-awaited.md) | mended |
 | 1398 | [feeds that returned in turn got no wait](bugs/bug-1398-feeds-that-return-in-turn-get-no-wait.md) | mended |
+| 1399 | [partial costs let an unreachable next hop pass the loss guard](bugs/bug-1399-partial-costs-let-a-bad-next-hop-pass.md) | mended |
+| 1400 | [an old list of producers stopped a hand-over](bugs/bug-1400-old-producers-stop-a-hand-over.md) | mended |
+| 1401 | [the end of another outage ends kept routes](bugs/bug-1401-anothers-outage-ends-kept-routes.md) | **open** |
+| 1402 | [missing costs passed the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

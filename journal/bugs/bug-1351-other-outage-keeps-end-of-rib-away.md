@@ -6,6 +6,6 @@
 
 **The cause.** All outages shared one wait (read).
 
-**The fix.** Not tried.
+**The fix.** That of bug 1233.
 
-**The test.** `other_outage_keeps_end_of_rib_away.py`, which is expected to fail.
+**The test.** `other_outage_keeps_end_of_rib_away.py`.

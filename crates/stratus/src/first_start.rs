@@ -17,6 +17,8 @@ use crate::{doctor::Segment, handle::Handle, sys, threads::control::Letter};
 
 const PINGS: u32 = 5;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The other cluster is silent during a failover, which takes less than the hold time that `routed` needs.
+const LEAST_SILENCE: Duration = Duration::from_secs(10);
 
 /// Call it before the member runs.
 pub(crate) fn guard(
@@ -36,8 +38,11 @@ pub(crate) fn guard(
     let hold = |it: &mut Member, _| it.set_obstacle(Some("is forming the cluster".into()));
     control.send(Letter::Call(Box::new(hold)));
     let watch = move || {
+        let mut last_heard = None;
         loop {
-            let obstacle = find().map(|address| {
+            last_heard = find().map(|it| (it, Instant::now())).or(last_heard);
+            let recent = last_heard.filter(|(_, at)| at.elapsed() < LEAST_SILENCE);
+            let obstacle = recent.map(|(address, _)| {
                 format!(
                     "waits, as another cluster serves {address}, whose sessions this new one would end; \
                      stop that cluster, or to take its sessions over, create this one again with --shadow"

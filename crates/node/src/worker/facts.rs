@@ -82,10 +82,10 @@ impl Worker {
         kinds
     }
 
-    /// Whether the configuration in force is known to have no `igp.routers`.
+    /// Whether its cluster is known to hear no IGP, as it has no `igp.routers` or no sessions of its own.
     pub fn ignores_igp(&self) -> bool {
         let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
-        decider.is_some_and(|(view, _)| !view.config.learns_igp())
+        decider.is_some_and(|(view, _)| !view.config.learns_igp() || !view.map.duty.speaks())
     }
 
     /// None unless this node is the one to fetch them.

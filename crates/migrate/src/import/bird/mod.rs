@@ -61,6 +61,8 @@ struct Reader<'a> {
     filters: BTreeMap<&'a str, Tokens<'a>>,
     /// The options of each template and protocol, with those that it inherits.
     options: BTreeMap<&'a str, Vec<Statement<'a>>>,
+    /// The first that a channel of each family has named.
+    tables: BTreeMap<Family, String>,
     draft: Draft,
 }
 
@@ -397,6 +399,10 @@ impl<'a> Reader<'a> {
                 self.note(option, FORWARDS_NOTHING)
             }
             ["table", "master4" | "master6"] | ["next", "hop", "self", _] => {}
+            // Only unicast has default tables.
+            ["table", name]
+                if !Family::UNICAST.contains(&family)
+                    && self.tables.entry(family).or_insert_with(|| name.to_owned()) == name => {}
             ["table", _] => self.note(option, ONE_TABLE),
             _ if NEEDLESS.iter().any(|it| words.join(" ").starts_with(it)) => {}
             _ => self.note_unknown(option),

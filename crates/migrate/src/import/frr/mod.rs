@@ -198,6 +198,14 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
             _ if NEEDLESS
                 .iter()
                 .any(|it| line.words.join(" ").starts_with(it)) => {}
+            ["aggregate-address", ..]
+                if line
+                    .words
+                    .iter()
+                    .any(|it| ["summary-only", "suppress-map"].contains(it)) =>
+            {
+                line.note_unknown(draft)
+            }
             ["network" | "redistribute" | "aggregate-address", ..] => line.note(draft, ORIGINATES),
             ["bgp", "bestpath" | "always-compare-med", ..] => line.note(draft, DECISION),
             _ => line.note_unknown(draft),

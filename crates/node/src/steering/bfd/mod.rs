@@ -155,9 +155,11 @@ impl Steering {
             // It is never dropped for want of room, as a later answer would vouch for it.
             BfdMessage::FromPeer(packet) => {
                 *self.bfd.received.entry(from).or_default() += 1;
-                // A node that was taken out may have kept it for any time, which only a packet without news can bear.
+                // A node that was taken out may have kept it for any time, so its Down or Init may be from an earlier handshake.
                 let is_routine = || {
-                    bfd::Packet::parse(&packet.bytes).is_some_and(|it| it.state == bfd::State::Up)
+                    bfd::Packet::parse(&packet.bytes).is_some_and(|it| {
+                        matches!(it.state, bfd::State::Up | bfd::State::AdminDown)
+                    })
                 };
                 if view.map.role(from) < Role::Suspended || is_routine() {
                     bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))

@@ -151,7 +151,10 @@ impl Preview {
             Some(
                 "an import policy matches on `rpki`, and the ROAs of other `caches` are known only once those are in force",
             )
-        } else if facts.has_partial_costs() && old.common_import() != new.common_import() {
+        } else if facts.cost_summary().is_some_and(|it| it.expected.is_some())
+            && new.learns_igp()
+            && may_change_table(old, new)
+        {
             Some(
                 "a BGP-LS peer has yet to return, so it is not known which next hops the IGP reaches",
             )
