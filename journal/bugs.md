@@ -859,12 +859,17 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1350 | [a second crash forgets that BFD was up](bugs/bug-1350-second-crash-forgets-that-bfd-was-up.md) | **open** |
 | 1351 | [another outage's source kept End-of-RIB away](bugs/bug-1351-other-outage-keeps-end-of-rib-away.md) | mended |
 | 1360 | [a MAC that many tenants use was withdrawn before its new route](bugs/bug-1360-mac-of-many-tenants.md) | mended |
+| 1361 | [a site's target parted a moved prefix from its old route](bugs/bug-1361-sites-target-parts-a-moved-route.md) | mended |
+| 1362 | [a target that all VPNs share scattered them](bugs/bug-1362-shared-target-scatters-vpns.md) | mended |
 | 1370 | [a rollback believes a replaced machine](bugs/bug-1370-rollback-believes-a-replaced-machine.md) | **open** |
 | 1371 | [a rollback brings back the old gateways of `[steering]`](bugs/bug-1371-rollback-brings-old-common-gateways.md) | **open** |
 | 1372 | [`import` refused every BIRD reflector of VPN routes](bugs/bug-1372-import-refuses-every-bird-vpn-reflector.md) | mended |
 | 1373 | [an imported `summary-only` let the specifics out](bugs/bug-1373-imported-summary-only-lets-specifics-out.md) | mended |
 | 1374 | [one failover let a second cluster form](bugs/bug-1374-one-failover-lets-a-forgotten-shadow-form.md) | mended |
 | 1375 | [a takeover without the command is not audited](bugs/bug-1375-takeover-without-the-command-is-not-audited.md) | **open** |
+| 1385 | [a stop that was already waiting outruns the fabric](bugs/bug-1385-waiting-stop-outruns-the-fabric.md) | **open** |
+| 1386 | [a pause lost a peer's AdminDown](bugs/bug-1386-pause-loses-a-peers-admin-down.md) | **open** |
+| 1387 | [a cut-off ingress node says that BFD is down](bugs/bug-1387-cut-off-ingress-says-bfd-is-down.md) | **open** |
 | 1395 | [a cache that no policy used held routes back](bugs/bug-1395-unused-cache-holds-all-routes.md) | mended |
 | 1396 | [an old list of producers turned tracking off](bugs/bug-1396-old-producers-turn-tracking-off.md) | mended |
 | 1397 | [a removed producer was still awaited](bugs/bug-1397-removed-producer-is-still-awaited.md) | mended |
@@ -872,6 +877,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1399 | [partial costs let an unreachable next hop pass the loss guard](bugs/bug-1399-partial-costs-let-a-bad-next-hop-pass.md) | mended |
 | 1400 | [an old list of producers stopped a hand-over](bugs/bug-1400-old-producers-stop-a-hand-over.md) | mended |
 | 1401 | [the end of another outage ends kept routes](bugs/bug-1401-anothers-outage-ends-kept-routes.md) | **open** |
-| 1402 | [missing costs passed the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | mended |
+| 1402 | [missing costs pass the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

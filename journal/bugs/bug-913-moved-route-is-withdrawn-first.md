@@ -1,26 +1,27 @@
 # Bug 913: a route that moves to another PE is withdrawn from a slow client first
 
-**Mended for MACs, and for prefixes that keep a route target.** **Found** by a tester of the documented caveats.
+**Mended for MACs, and open for prefixes.** **Found** by a tester of the documented caveats.
 
 **Seen.** A client at 60 KB/s had no route in thousands of 12,000 MAC moves, for up to 3 s.
 
 **Cause.** Announcements precede withdrawals only within a home. That came from a route's lowest target, which can differ between two PEs.
 
-**Fix.** A route that appears takes the home of the route that it may replace. Each node indexes the live routes by their key without the distinguisher, and by target, which MACs need not share (`loc_rib/siblings.rs`).
+**Fix.** A route that appears takes the home of the route that it may replace. Each node indexes the live MACs by their key without the distinguisher, and by target, which MACs need not share (`loc_rib/siblings.rs`).
 The shard's owner looks there, and names the home in its batch (`select/homes.rs`). So nodes need not agree on the index, and no message changes.
-The case then had no gap in 12,000 MAC moves, nor in 60,000 of VPN prefixes with site targets, nor in 60,000 with changed targets (one run each).
+The case then had no gap in 12,000 MAC moves.
+Commit 4809f7c8 indexed prefixes too, and 120,000 moves had no gap. That was undone, as it took other VPNs' routes for siblings (bugs 1361 and 1362), and with eight targets a route a third fewer routes fitted the budget.
 
 | other option, on paper | why not |
 | --- | --- |
 | Send a span of the log's withdrawals after all its announcements | A view would need two indexes, and withdrawals would wait for a whole round. |
 | Place by the key alone, or beside any route to that prefix | VPNs that use the same addresses would share a home, and every RT-constrain filter would search all of it. |
 
-**Cost.** 13 to 30 bytes on each node for each target of a VPN route, up to eight targets. That counts as route memory, but is charged to no peer. Applying a change reads the targets of both decisions. Neither was timed.
+**Cost.** 13 to 30 bytes on each node for each target of a MAC, up to eight targets. That counts as route memory, but is charged to no peer. Applying a change reads the targets of both decisions. Neither was timed.
 
 **Left.** Two routes can still lie apart, and a slow client then has the gap:
 
 - if both appear within one commit of the log, or the new one is decided after the old one's withdrawal, which only EVPN rules out;
 - if 16 routes to the prefix share the target, or 16 to the MAC exist and it keeps no target;
-- unless they are MACs, if they shared none of their first eight targets when the later one appeared, or another VPN's route to that prefix at another PE shared as many.
+- if they are prefixes with different lowest targets, or another tenant's route to that MAC shares as many targets.
 
-**Test.** `select/tests/homes.rs`, and `moved_route_is_withdrawn_first.py`. Its `FAMILY=vpn HOW=disjoint` shows what is open.
+**Test.** `select/tests/homes.rs`, and `moved_route_is_withdrawn_first.py`. Its `FAMILY=vpn` shows what is open.

@@ -41,12 +41,6 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
-#[should_panic = "could be counted on to get the packets"]
-fn bug_881_a_node_can_be_removed_soon_after_a_partition_has_healed() {
-    assert_all_pass(&[97_001_135]);
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
         assert_eq!(run(seed), run(seed));

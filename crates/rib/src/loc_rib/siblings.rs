@@ -1,4 +1,4 @@
-//! The homes of the routes that can replace each other at a PE: one prefix of one VPN, under several route distinguishers.
+//! The homes of the routes that can replace each other at a PE: one MAC, under several route distinguishers.
 //!
 //! Announcements precede withdrawals only within a home. So a shard's owner proposes a new route with the home of such a
 //! *sibling*, whatever its own lowest target is. The log carries that choice, so nodes need not agree on this index.
@@ -18,7 +18,7 @@ use crate::{
 
 /// A route is found by so many of its targets (I9).
 const MOST_TARGETS: usize = 8;
-/// A target that so many routes to one prefix share most likely spans VPNs with overlapping addresses.
+/// So many routes to one MAC most likely belong to several tenants.
 /// In one home, every filter would have to search them all.
 const MOST_SIBLINGS: u16 = 16;
 /// A MAC is also found without a common target. Its real targets still tell tenants apart that use the same one.
@@ -36,14 +36,13 @@ struct Traits {
 
 impl Traits {
     fn of<F: TableFormat>(key: &F::Key, decision: Decision<'_>) -> Option<Traits> {
+        F::is_unique_without_rd(key).then_some(())?;
         let attrs = AttrView::new(decision.best()?.attrs).ok()?;
         Some(Traits {
-            targets: (F::is_unique_without_rd(key)
-                .then_some(ANY_TARGET)
-                .into_iter())
-            .chain(attrs.route_targets())
-            .take(MOST_TARGETS)
-            .collect(),
+            targets: std::iter::once(ANY_TARGET)
+                .chain(attrs.route_targets())
+                .take(MOST_TARGETS)
+                .collect(),
             next_hop: (spread(SecretHash.hash_one(attrs.next_hop())) >> 48) as u16,
         })
     }

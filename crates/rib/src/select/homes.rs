@@ -1,7 +1,7 @@
 //! Placing a route that appears where the route that it replaces lies.
 //!
 //! A slow peer is brought up to date position by position. It sees a replacement without a gap only if both routes have
-//! one home. So a route that returns gets its former home, and any other that of a sibling under another route
+//! one home. So a route that returns gets its former home, and a MAC that of a sibling under another route
 //! distinguisher. The batch names the home, so only the shard's owner has to remember it.
 
 use std::hash::BuildHasher;

@@ -78,10 +78,6 @@ fn announce(owner: &mut Owner, pe: u8, name: &str, targets: &[u64]) -> Span {
     place(owner, &key)
 }
 
-fn vpn(rd: u64) -> String {
-    names::key(names::vpn(rd as u16, prefix("10.0.0.0/24"))).to_string()
-}
-
 /// Bug 913.
 #[test]
 fn a_mac_has_one_place_whatever_its_targets() {
@@ -91,33 +87,6 @@ fn a_mac_has_one_place_whatever_its_targets() {
         announce(&mut owner, pe, &name, &[pe.into()])
     });
     assert_eq!(old, new);
-}
-
-/// Bug 913. Each PE adds a target of its site, also to another VPN's route to that prefix.
-#[test]
-fn a_prefix_has_one_place_in_its_vpn_whatever_its_lowest_target() {
-    for other_vpn in 200..210 {
-        let mut owner = Owner::new();
-        let old = announce(&mut owner, 1, &vpn(1), &[other_vpn - 190, 100]);
-        assert_ne!(announce(&mut owner, 2, &vpn(3), &[2, other_vpn]), old);
-        assert_eq!(announce(&mut owner, 2, &vpn(2), &[2, 100]), old);
-    }
-}
-
-/// Bug 913.
-#[test]
-fn a_route_is_found_by_its_present_targets() {
-    let mut owner = Owner::new();
-    announce(&mut owner, 1, &vpn(1), &[5]);
-    let old = announce(&mut owner, 1, &vpn(1), &[100]);
-    assert_eq!(announce(&mut owner, 2, &vpn(2), &[100]), old);
-}
-
-#[test]
-fn vpns_that_share_addresses_and_a_management_target_mostly_keep_their_own_homes() {
-    let mut owner = Owner::new();
-    let places = (1..=100).map(|n| announce(&mut owner, n as u8, &vpn(n), &[n, 9999]));
-    assert!(BTreeSet::from_iter(places).len() > 80);
 }
 
 /// Bug 1360.

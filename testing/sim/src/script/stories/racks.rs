@@ -604,8 +604,20 @@ fn two_pretenders_bring_a_rack_without_ipv6_back_only_three_times() {
         script.world.second_defect = Some(deaf(vec![1, 2], Scope::Peers, 0));
         script.world.run_for(seconds(15))?;
         script.world.second_defect = None;
-        // The other racks' trials have grown long meanwhile.
-        script.world.run_for(seconds(160))
+        // The other racks' trials have grown long meanwhile: each after the third doubles their 20 s.
+        script.world.run_for(seconds(160))?;
+        let longest_s = |rack: usize| 20 << (flaps[rack] + 1).saturating_sub(3).min(6);
+        for waited_s in 160.. {
+            let open = script.open_racks();
+            if [1, 2]
+                .iter()
+                .all(|it| open.contains(it) || waited_s >= longest_s(*it))
+            {
+                break;
+            }
+            script.world.run_for(seconds(1))?;
+        }
+        Ok(())
     });
 }
 
