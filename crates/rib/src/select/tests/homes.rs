@@ -1,7 +1,5 @@
 //! A client that is behind sees a route replaced without a gap, wherever its attributes would place it.
 
-use std::collections::BTreeSet;
-
 use bgp::{Key, Opaque, Route, with_format};
 
 use super::*;
