@@ -114,6 +114,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What did a second reader find in the threaded node? | [second-reading](second-reading.md) |
 | What happens when a route triggers a panic or an endless loop? | [containing-bugs](containing-bugs.md) |
 | What happens when a copy cannot apply a journal record? | [damaged-copies](damaged-copies.md) |
+| What did the fixes of protocol 16 cost? | [cost-of-protocol-16](cost-of-protocol-16.md) |
 | Where do the memory and an idle node's time go? | [memory](memory.md), [idle](idle.md) |
 | How does a node stay inside a budget, and which peer pays? | [memory-budget](memory-budget.md), [tombstones](tombstones.md), [hold-down](hold-down.md) |
 

@@ -729,7 +729,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1076 | [a signed peer without a hold timer could never return](bugs/bug-1076-signed-peer-without-hold-timer-never-returns.md) | mended |
 | 1077 | [an interface that was deleted and created again ended the node](bugs/bug-1077-interface-made-anew.md) | mended |
 | 1078 | [long keys of withdrawn routes take every node past its budget](bugs/bug-1078-withdrawn-long-keys.md) | mended |
-| 1079 | [the guarantees misstated how soon some hung threads are noticed](bugs/bug-1079-hung-thread-is-noticed-late.md) | **open** |
+| 1079 | [some hung threads are noticed late](bugs/bug-1079-hung-thread-is-noticed-late.md) | **open** |
 | 1080 | [a first path that failed in one direction lost a node](bugs/bug-1080-first-path-blocked-outbound.md) | mended |
 | 1081 | [beside slow clients, a restarted node takes minutes to rejoin](bugs/bug-1081-slow-rejoin-beside-slow-clients.md) | **open in part** |
 | 1100 | [new memberships keep End-of-RIB away](bugs/bug-1100-memberships-keep-end-of-rib-away.md) | mended |
@@ -878,5 +878,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1400 | [an old list of producers stopped a hand-over](bugs/bug-1400-old-producers-stop-a-hand-over.md) | mended |
 | 1401 | [the end of another outage ends kept routes](bugs/bug-1401-anothers-outage-ends-kept-routes.md) | **open** |
 | 1402 | [missing costs pass the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | **open** |
+| 1405 | [a client with Restart State was sent routes too soon](bugs/bug-1405-young-client-gets-routes-too-soon.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

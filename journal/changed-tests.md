@@ -352,3 +352,16 @@ Second readers read these, and did not run them.
 | `memberships_at_random.py` | It lists `add_path.families` (bug 1071). | Yes: it negotiates what it did before. |
 | the Rust test of bug 1119 | It went with that fix. | No. Only the open case is left. |
 | the control of bug 1157 | It is an FRR that has run for 130 s. | Valid, but not the same. The old one, `PRESERVE=1`, is an open case. |
+
+## With protocol 16
+
+| test | change | second reader |
+| --- | --- | --- |
+| `two_pretenders_bring_a_rack_without_ipv6_back_only_three_times` | One timing provoked six withdrawals, whose damping outlasts the 160 s that it waited. It now waits as long as those withdrawals earn. | Accepted |
+| Bug 881's expected failure | Its seed stopped failing without a fix, and must now pass. | The bug needs another expected failure, and has none. |
+| Bug 1154's test | It demanded 179 s for an absent source, which was bug 1153. | Accepted. It no longer checks that a later client gets the whole wait for a connected source. |
+| The cases of bugs 920 and 924 | Their reading of the promise was wrong. | Accepted. 920's shows no fix, as there is none. |
+| `two_clusters.py` | Its record leaves out the probes of bug 992. | Accepted. Nothing tests that `upgrade check` sends none. |
+| `rival_stops`, and recoveries with `--with` | Only the set-up. | Accepted |
+| The tutorial's peer over its limit | It needs `--allow-loss` since bug 1270. | None |
+| `repeats_under_attack.py` | It no longer exits with 2 for the findings of bug 497, which has its own row. | None |

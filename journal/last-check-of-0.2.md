@@ -155,7 +155,7 @@ prefix terms on VPN, EVPN or flowspec routes; searches between sites. The judge 
 These ran on 7e6f84ba, or on its code before the protocol's number was raised.
 
 - **Bug 881.** The simulator's seed 97001135 fails. Two seconds after a full partition heals, ingress fails over on two of three nodes, as peers were not heard. Removing the third is then refused for longer than the 30 s that the simulator allows.
-  No session or route is lost. The likely cause is the minute of distrust from [bug 434](bugs/bug-434-drain-to-racks-on-trial.md). The seed is an expected failure.
+  No session or route is lost. The likely cause is the minute of distrust from [bug 434](bugs/bug-434-drain-to-racks-on-trial.md). The seed has since stopped showing it, without a fix, so the bug has no expected failure.
 - **The other 9,999 seeds** from 97000000 passed, and so did `history` 97001 to 97012.
 - **The audit passed 54 of 55 parts,** beside the simulator at a load average of up to 70. Its last parts ran side by side in labs of their own.
   `all-at-once` failed in the attack of [bug 542](bugs/bug-542-late-after-crowded-routes.md), and was not run again. No session or route was lost.

@@ -47,7 +47,7 @@ impl Withholding {
             None => RestartStage::AwaitingTables,
         };
         match (stage, theirs.restarting || session.has_paused_table()) {
-            (RestartStage::DeferringRoutes, false) => Withheld::Routes,
+            (RestartStage::DeferringRoutes, _) if !session.has_paused_table() => Withheld::Routes,
             (RestartStage::AwaitingRestartingPeers, true) => Withheld::Nothing,
             _ => Withheld::EndOfRib,
         }
