@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 16,
-    oldest: 16,
+    version: 17,
+    oldest: 17,
 };
 
 impl Protocol {
