@@ -1,11 +1,13 @@
-# Bug 1375: a takeover without the command is not audited
+# Bug 1375: a takeover without the command was not audited
 
 **Who found it.** A tester of the fixes to upgrades, recovery and `import`.
 
-**How it showed.** `upgrade run` died at the commit, and the new cluster's trail had no takeover (one run).
+**How it showed.** `upgrade run` died at the commit, and the new cluster's trail had no takeover.
 
-**The cause.** The node then submits that step itself, past the fix of bug 1006.
+**The cause.** A node then submits that step itself, past the fix of bug 1006.
 
-**The fix.** Not tried.
+**The fix.** That node notes it too, with the cluster as its author.
 
-**The test.** `takeover_without_the_command_is_not_audited.py`, which is expected to fail.
+**The test.** The case `takeover_without_the_command_is_not_audited.py`.
+
+**The cost.** Nodes that submit the step at the same moment each leave an entry.

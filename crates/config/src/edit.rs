@@ -81,37 +81,38 @@ impl Config {
     /// This earlier configuration with the addresses that are `kept` from the `present` one.
     ///
     /// Another IP address may be another machine's, so such a node also keeps its zone, interface and gateways,
-    /// with their pins. What it takes from `[steering]` in both versions goes back with that.
+    /// with their pins. What it takes from `[steering]` in both versions goes back with that,
+    /// unless every node has moved: that table then describes another site.
     pub fn with_present_places(
         &self,
         present: &Config,
         kept: &[NodeAddresses],
     ) -> Result<Config, Error> {
+        let has_moved = |old: &crate::Node| {
+            (kept.iter()).any(|it| it.name == old.name && it.address.ip() != old.address.ip())
+        };
+        let mut lasting = (self.nodes.iter()).filter(|it| present.node(&it.name).is_some());
+        let have_all_moved = lasting.all(has_moved);
         self.edit(|document| {
             set_addresses(document, kept)?;
             let written = crate::own::entries_of::<toml::Table>(present.text())?;
             let mut pins = BTreeMap::new();
             for entry in node_entries(document)? {
                 let old = self.node(entry.get("name")?.as_str()?)?;
-                if !kept
-                    .iter()
-                    .any(|it| it.name == old.name && it.address.ip() != old.address.ip())
-                {
+                if !has_moved(old) {
                     continue;
                 }
                 let new = present.node(&old.name)?;
                 let own = written
                     .iter()
                     .find(|it| it["name"].as_str() == Some(&old.name))?;
+                let [keeps_interface, keeps_gateways] = ["interface", "gateways"]
+                    .map(|key| have_all_moved || own.contains_key(key) || entry.contains_key(key));
                 set_zone(entry, new);
-                if new.interface != old.interface
-                    && (own.contains_key("interface") || entry.contains_key("interface"))
-                {
+                if new.interface != old.interface && keeps_interface {
                     entry.insert("interface", value(&new.interface));
                 }
-                if new.gateways != old.gateways
-                    && (own.contains_key("gateways") || entry.contains_key("gateways"))
-                {
+                if new.gateways != old.gateways && keeps_gateways {
                     set_gateways(entry, new);
                     let pinned = present.steering.gateway_macs.iter();
                     pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
@@ -465,4 +466,25 @@ fn a_kept_address_keeps_its_machines_place_but_nothing_common() {
     assert!(result.nodes.iter().map(place).eq(expected.map(place)));
     assert_eq!(crate::addresses_of(result.text()).unwrap(), kept);
     assert_eq!(result.steering.gateway_macs, present.steering.gateway_macs);
+}
+
+/// Bug 1371.
+#[test]
+fn nodes_that_have_all_moved_keep_what_is_common_too() {
+    let at_site = |n: u8| {
+        let text = format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}\n\
+             [steering]\ninterface = 'e{n}'\ngateways = ['10.0.0.{n}']\n\
+             gateway_macs.'10.0.0.{n}' = '02:00:00:00:00:0{n}'\n\
+             [[node]]\nname = 'a'\naddress = '10.1.{n}.1:1'\n\
+             [[node]]\nname = 'b'\naddress = '10.1.{n}.2:1'"
+        );
+        Config::parse(&text).unwrap()
+    };
+    let present = at_site(2);
+    let kept = crate::addresses_of(present.text()).unwrap();
+    let result = at_site(1).with_present_places(&present, &kept).unwrap();
+    assert_eq!(result.nodes, present.nodes);
+    let pin = |it: &Config| it.steering.gateway_macs[&present.nodes[0].gateways[0]];
+    assert_eq!(pin(&result), pin(&present));
 }

@@ -5,7 +5,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, OnceLock, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,7 @@ use node::{Threads, Worker};
 use tokio::sync::{Notify, RwLock, oneshot};
 
 use crate::{
-    links::{LocalNode, Stream},
+    links::{Dialer, LocalNode, Stream},
     reactor::Mailbox,
     threads::{admin, control, worker},
 };
@@ -52,6 +52,8 @@ pub(crate) struct Handle {
     pub(crate) kept: Arc<Mutex<Vec<String>>>,
     /// This node's address, and that of each other node at its last connection.
     pub(crate) listening: Arc<Mutex<::control::addresses::Listening>>,
+    /// It starts after the threads that it hands links to.
+    pub(crate) dialer: Arc<OnceLock<Arc<Dialer>>>,
 }
 
 /// A node's figures, from those of its threads.
@@ -249,6 +251,7 @@ mod tests {
             stopping: Arc::default(),
             kept: Arc::default(),
             listening: Arc::default(),
+            dialer: Arc::default(),
             upgrade: tokio::sync::mpsc::channel(1).0,
         };
         let answer_late = async {

@@ -82,3 +82,17 @@ fn a_removed_node_gives_no_record_to_nodes_that_have_saved_its_removal() {
         assert!((0..3).all(|it| world.has_lease(it) && world.map(it).settings.text == "true"));
     }
 }
+
+/// A known issue: see journal/secret-after-removal.md.
+#[test]
+#[should_panic = "bug 106"]
+fn a_removed_node_gives_no_record_to_an_empty_disk() {
+    let mut world = World::running(4, 1);
+    world.configure(0, settings(0..3, "true")).unwrap();
+    world.run(ms(10_000));
+    (0..4).for_each(|node| world.kill(node));
+    (world.machines[0].disk, world.machines[3].disk) = (None, forged_record());
+    [0, 3].into_iter().for_each(|node| world.start(node));
+    world.run(ms(10_000));
+    assert_ne!(world.status(0).settings.text, "forged", "bug 106");
+}

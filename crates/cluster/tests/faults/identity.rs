@@ -521,3 +521,21 @@ fn a_new_cluster_names_the_one_disk_that_holds_its_changes_up() {
     world.machines[4].disk_full = false;
     world.change(0, Change::CheckDisks).unwrap();
 }
+
+/// A known issue: see journal/secret-after-removal.md.
+#[test]
+#[should_panic = "two generations hold leases"]
+fn bug_348_images_of_former_nodes_that_nobody_calls_form_no_cluster() {
+    let mut world = cluster_of(2, 4);
+    let images = Vec::from_iter(world.machines.iter().map(|it| it.disk.clone()));
+    for list in [&[0, 1, 2, 3][..], &[1, 2, 3], &[2, 3]] {
+        change_to(&mut world, list);
+    }
+    world.former.clear();
+    world.file = settings(0..2, "first");
+    for (node, image) in images.into_iter().enumerate().take(2) {
+        world.machines[node].disk = image;
+        world.start(node);
+    }
+    assert!(has_one_generation_after_a_while(&mut world));
+}

@@ -139,6 +139,7 @@ impl Bench {
                 stopping: Arc::default(),
                 kept: Arc::default(),
                 listening: Arc::default(),
+                dialer: Arc::default(),
                 upgrade: tokio::sync::mpsc::channel(1).0,
             },
             &self.file_of(n),

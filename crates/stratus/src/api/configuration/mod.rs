@@ -25,7 +25,7 @@ use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
 use futures_util::future::{OptionFuture, join_all};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
@@ -151,8 +151,8 @@ impl Api {
             let address = match map.tenure(NodeId::of(&node.name)) {
                 Some(_) => *lock(&self.handle.listening).get(&node.name)?,
                 None => {
-                    let call = timeout(CALL_TIMEOUT, TcpStream::connect(node.address));
-                    call.await.ok()?.ok().and(Some(node.address))?
+                    let call = self.handle.dialer.get()?.finds(&node.name, node.address);
+                    (timeout(CALL_TIMEOUT, call).await.ok()?).then_some(node.address)?
                 }
             };
             Some((node.name.clone(), address))

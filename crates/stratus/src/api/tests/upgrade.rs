@@ -41,7 +41,7 @@ async fn an_offer_lasts_only_as_long_as_its_command() {
     };
     let both = async {
         tokio::select! {
-            () = crate::upgrade::service::watch(handle.clone(), tls, asked_at.clone()) => unreachable!(),
+            () = crate::upgrade::service::watch(handle.clone(), tls, asked_at.clone(), std::sync::Arc::new(|_| ())) => unreachable!(),
             all = async { [duty_after(40).await, duty_after(40).await, duty_after(62).await] } => all,
         }
     };

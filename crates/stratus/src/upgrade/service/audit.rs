@@ -5,6 +5,8 @@ use handover::{Reply, Result, Step, failed, step::Kind};
 use super::Service;
 use crate::links::{self, Stream};
 
+pub(super) const TAKEOVER: &str = "upgrade run: take the sessions over";
+
 impl Service {
     /// Whose key the caller has, and where it is.
     pub(super) async fn author(&self, caller: &Stream) -> Result<String> {
@@ -25,7 +27,7 @@ impl Service {
             Kind::Offer if !has_begun => "upgrade: let another cluster copy the routes",
             Kind::Follow => "upgrade: copy another cluster's configuration and routes",
             Kind::Release => "upgrade run: hand the sessions over",
-            Kind::Activate => "upgrade run: take the sessions over",
+            Kind::Activate => TAKEOVER,
             Kind::Force => "upgrade force",
             _ => return self.step(step).await,
         };

@@ -8,7 +8,7 @@ use handover::{Reply, Result, Status, Step, failed, refused, request::Question, 
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::{LONGEST_WAIT, Service};
+use super::{Audit, LONGEST_WAIT, Service, audit::TAKEOVER};
 use crate::{
     handle::Handle,
     links::Tls,
@@ -178,7 +178,7 @@ fn obstacles(status: &cluster::Status, map: &Map, config: &config::Config) -> Ve
 }
 
 /// Every node does this, and the first to be heard counts.
-pub(crate) async fn watch(handle: Handle, tls: Rc<Tls>, asked_at: Rc<Cell<Instant>>) {
+pub(crate) async fn watch(handle: Handle, tls: Rc<Tls>, asked_at: Rc<Cell<Instant>>, audit: Audit) {
     let (mut known, mut since, mut source) = (Duty::Speaking, Instant::now(), None);
     loop {
         sleep(WATCH_INTERVAL).await;
@@ -225,7 +225,11 @@ pub(crate) async fn watch(handle: Handle, tls: Rc<Tls>, asked_at: Rc<Cell<Instan
             }
             _ => continue,
         };
-        _ = submit(&handle, Change::Duty(known.attempt(), step)).await;
+        let takes_over = step == DutyStep::Activate;
+        let result = submit(&handle, Change::Duty(known.attempt(), step)).await;
+        if takes_over && result.is_ok() {
+            audit(["the cluster", TAKEOVER, "done"]);
+        }
     }
 }
 

@@ -62,7 +62,12 @@ pub(crate) fn start(
     crate::spawn("upgrade", move || {
         let (tasks, tls) = (tokio::task::LocalSet::new(), Rc::new(tls));
         let asked_at = Rc::new(Cell::new(Instant::now()));
-        tasks.spawn_local(watch(handle.clone(), tls.clone(), asked_at.clone()));
+        tasks.spawn_local(watch(
+            handle.clone(),
+            tls.clone(),
+            asked_at.clone(),
+            audit.clone(),
+        ));
         tasks.block_on(&crate::runtime::runtime()?, async {
             while let Some(stream) = callers.recv().await {
                 let (handle, tls) = (handle.clone(), tls.clone());
