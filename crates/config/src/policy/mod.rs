@@ -385,6 +385,14 @@ impl Policy {
         self.terms.iter().any(|term| !term.edits.is_empty())
     }
 
+    /// The next hops that its terms set.
+    pub fn next_hops(&self) -> impl Iterator<Item = std::net::IpAddr> {
+        (self.terms.iter().flat_map(|it| &it.edits)).filter_map(|edit| match edit {
+            Edit::NextHop(address) => Some(*address),
+            _ => None,
+        })
+    }
+
     /// Whether some term asks for a route's [`Validity`](crate::Validity).
     #[inline]
     pub fn validates(&self) -> bool {

@@ -496,3 +496,25 @@ fn bug_1221_a_further_cache_can_be_previewed_only_behind_one_that_works() {
     assert!(!lacks_input(CacheState::InUse(1)));
     assert!(lacks_input(CacheState::Failed(String::new())));
 }
+
+#[test]
+fn bug_1402_newly_tracked_next_hops_cannot_be_previewed_without_costs() {
+    let config = |(track, edit): (&str, &str)| {
+        Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            igp = {{ routers = ['10.0.0.1'], track = [{track}] }}
+            policy.in = {{ default = 'accept', term = [{{ then.{edit} }}] }}
+            group.g = {{ role = 'client', import = 'in' }}
+            peer = [{{ address = '10.0.0.1', group = 'g' }}]"
+        ))
+        .unwrap()
+    };
+    let lacks_input = |old, new| {
+        Preview::missing_input([&config(old), &config(new)], &Default::default()).is_some()
+    };
+    let (untracked, tracked) = (("", "med = 1"), ("'10.0.0.0/8'", "med = 1"));
+    assert!(lacks_input(untracked, tracked) && !lacks_input(tracked, untracked));
+    assert!(lacks_input(tracked, (tracked.0, "next_hop = '10.0.0.9'")));
+    assert!(!lacks_input(tracked, (tracked.0, "next_hop = '11.0.0.9'")));
+    assert!(!lacks_input(tracked, (tracked.0, "med = 2")));
+}

@@ -160,6 +160,10 @@ impl Preview {
             )
         } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
+        } else if facts.igp_prefixes().is_none() && tracks_other_next_hops(old, new) {
+            Some(
+                "no BGP-LS table has come yet, so it is not known which tracked next hops the IGP reaches",
+            )
         } else {
             None
         }
@@ -306,6 +310,15 @@ fn has_other_routers(old: &Config, new: &Config) -> bool {
         let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
         !is.routers.is_empty() && !old.locations.iter().any(is_same)
     })
+}
+
+/// Whether `track` grows, or a changed import policy gives routes a tracked next hop.
+fn tracks_other_next_hops(old: &Config, new: &Config) -> bool {
+    let sets_one = |(was, is): (&Group, &Group)| {
+        was.import.fingerprint() != is.import.fingerprint()
+            && (is.import.next_hops()).any(|it| new.shortest_igp_route(it).is_some())
+    };
+    new.tracks_more_than(old) || Config::groups_across(old, new).any(sets_one)
 }
 
 fn caches(config: &Config) -> &[String] {
