@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bgp::Family;
 use bytes::Bytes;
 use config::Config;
-use rib::facts::RoaState;
+use rib::facts::{RoaState, Topic};
 use rib::inspect::{Excerpt, LinkStateChanges, Window};
 use rib::{Facts, LogIndex, PolicyVersion, ShardId};
 
@@ -22,8 +22,8 @@ pub struct Writer {
     pub config: Arc<Config>,
     /// The facts in the log.
     pub facts: Arc<Facts>,
-    /// Its last transaction has yet to come back from the log.
-    pub is_busy: bool,
+    /// For each [`Topic`], whether its last transaction has yet to come back from the log.
+    pub are_busy: [bool; 2],
     /// How far its Loc-RIB has followed the log.
     pub applied: LogIndex,
     /// That of the configuration in force.
@@ -96,7 +96,7 @@ impl Worker {
             term: WriterTerm::of(view, &table)?,
             config: Arc::clone(&view.config),
             facts: Arc::clone(table.facts()),
-            is_busy: decider.facts.is_busy(),
+            are_busy: decider.facts.are_busy(),
             applied: table.applied(),
             version: view.policy_version(),
             has_reached_config: table.oldest_version() >= view.policy_version(),
@@ -107,7 +107,12 @@ impl Worker {
     }
 
     /// Proposes a [transaction](Facts::transaction_to), unless the term is over or the facts are not of version `base`.
-    pub fn propose_facts(&mut self, term: WriterTerm, base: LogIndex, entries: Vec<Bytes>) {
+    pub fn propose_facts(
+        &mut self,
+        term: WriterTerm,
+        base: LogIndex,
+        entries: (Topic, Vec<Bytes>),
+    ) {
         let loc_rib = self.bus.threads.loc_rib();
         if let Some((view, decider)) =
             (self.deciding.as_mut()).and_then(|it| it.touch().decider_mut())

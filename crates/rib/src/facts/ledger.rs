@@ -2,7 +2,7 @@
 //!
 //! A *transaction* is the pages in which two versions differ, in as many entries as that takes. It counts
 //! from its last entry on, or never, if its writer is replaced first. Half of a cache's update could make
-//! routes invalid that are valid both before and after it.
+//! routes invalid that are valid both before and after it. Transactions on different [topics](Topic) may overlap.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ids::{Epoch, LogIndex, SHARDS, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{Facts, PAGES, Page, ROA_SUMMARY, RoaState, RoaSummary};
+use super::{Facts, PAGES, Page, ROA_SUMMARY, RoaState, RoaSummary, Topic};
 use crate::{Malformed, limits::FACT_ENTRY_BYTES};
 
 /// Begins an entry. A batch of decisions begins with a family, or with 255.
@@ -23,6 +23,7 @@ type Numbered = (u16, Option<Arc<Page>>);
 /// It follows the tag, and pages follow it.
 #[derive(Serialize, Deserialize)]
 struct Header {
+    topic: Topic,
     is_first: bool,
     is_last: bool,
 }
@@ -30,7 +31,7 @@ struct Header {
 /// The pages that go with one shard of a Loc-RIB's copy.
 #[derive(Serialize, Deserialize)]
 struct Piece {
-    /// Where the transaction began that the donor is in the middle of.
+    /// Where the earliest transaction began that the donor is in the middle of.
     open_since: Option<LogIndex>,
     pages: Vec<(LogIndex, Numbered)>,
 }
@@ -41,13 +42,18 @@ impl Facts {
         let differs =
             |&it: &usize| !self.shares_page(wanted, it) && self.page(it) != wanted.page(it);
         let mut bodies = Vec::<Vec<u8>>::new();
+        let mut topic = Topic::Costs;
         for number in (0..PAGES).filter(differs) {
+            if number <= ROA_SUMMARY {
+                topic = Topic::Roas;
+            }
             let body = bodies.pop_if(|it| it.len() < FACT_ENTRY_BYTES);
             let page = (number as u16, wanted.page(number));
             bodies.push(append(&page, body.unwrap_or_default()));
         }
         let entry = |(number, body): (usize, &Vec<u8>)| {
             let header = Header {
+                topic,
                 is_first: number == 0,
                 is_last: number + 1 == bodies.len(),
             };
@@ -67,8 +73,8 @@ pub(crate) struct Ledger {
     /// For each page, where the transaction ended that wrote it.
     written_at: Vec<LogIndex>,
     writer: Option<Epoch>,
-    /// The transaction under way, and where it began.
-    open: Option<(LogIndex, Vec<Numbered>)>,
+    /// For each topic, the transaction under way, and where it began.
+    open: [Option<(LogIndex, Vec<Numbered>)>; 2],
     /// The log up to here was not seen.
     skipped: LogIndex,
 }
@@ -88,7 +94,7 @@ impl Ledger {
     /// Follows the map at `index`.
     pub(crate) fn follow(&mut self, index: LogIndex, writer: Option<Epoch>, has_caches: bool) {
         if std::mem::replace(&mut self.writer, writer) != writer {
-            self.open = None;
+            self.open = [None, None];
         }
         // Only a cluster that starts with caches waits for them. One that gets them later keeps its routes.
         if !has_caches && self.facts.roa_summary().is_none() {
@@ -105,16 +111,17 @@ impl Ledger {
     /// Applies an entry of the present writer.
     pub(crate) fn apply(&mut self, index: LogIndex, entry: &[u8]) -> Result<(), Malformed> {
         let ((_, header), mut rest) = take::<(u8, Header)>(entry)?;
+        let open = &mut self.open[header.topic as usize];
         if header.is_first {
-            self.open = Some((index, Vec::new()));
+            *open = Some((index, Vec::new()));
         }
         // One that began in the skipped part of the log comes with the copy.
-        while let Some((_, pages)) = self.open.as_mut().filter(|_| !rest.is_empty()) {
+        while let Some((_, pages)) = open.as_mut().filter(|_| !rest.is_empty()) {
             let page;
             (page, rest) = take(rest)?;
             pages.push(page);
         }
-        if let Some((_, pages)) = self.open.take_if(|_| header.is_last) {
+        if let Some((_, pages)) = open.take_if(|_| header.is_last) {
             pages.into_iter().for_each(|page| self.write(index, page));
         }
         Ok(())
@@ -136,7 +143,7 @@ impl Ledger {
         let own = (all.skip(shard.map_or(PAGES, ShardId::index))).step_by(SHARDS);
         let written = own.filter(|(_, at)| **at > LogIndex(0));
         let piece = Piece {
-            open_since: self.open.as_ref().map(|it| it.0),
+            open_since: self.open.iter().flatten().map(|it| it.0).min(),
             pages: Vec::from_iter(written.map(|((number, it), &at)| (at, (number, it.clone())))),
         };
         append(&piece, out)
@@ -213,6 +220,34 @@ mod tests {
             }
         }
         (log, states)
+    }
+
+    #[test]
+    fn bug_1259_costs_count_in_the_middle_of_a_transaction_of_roas() {
+        let (mut table, mut roas, mut costs) = Default::default();
+        for third in 0..50 {
+            let prefix = format!("10.{third}.0.0/24").parse().unwrap();
+            let roa = Roa {
+                prefix,
+                max_length: 24,
+                asn: 1,
+            };
+            RoaTable::update(&mut table, roa, true).unwrap();
+        }
+        Facts::set_roas(&mut roas, &table);
+        Facts::set_costs(&mut costs, Default::default());
+        let [of_roas, of_costs] = [&roas, &costs].map(|it| Facts::default().transaction_to(it));
+        let entries = [&of_roas[..1], &of_costs, &of_roas[1..]].concat();
+        let log = Vec::from_iter([None].into_iter().chain(entries.into_iter().map(Some)));
+        let mut follower = LocRib::default();
+        for (until, count) in [(2 + of_costs.len(), 0), (log.len(), 50)] {
+            follow(&mut follower, &log, until);
+            let facts = follower.facts();
+            assert_eq!(
+                (facts.igp_prefixes(), facts.roa_counts()[0]),
+                (Some(0), count)
+            );
+        }
     }
 
     #[test]

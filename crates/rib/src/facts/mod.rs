@@ -29,6 +29,15 @@ const COST_LAYOUT: usize = COST_SUMMARY + 1;
 const COST_PAGES: std::ops::Range<usize> = COST_LAYOUT + 1..COST_LAYOUT + 1 + 256;
 const PAGES: usize = COST_PAGES.end;
 
+/// Each has pages and transactions of its own, so that new costs do not wait for many ROAs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Topic {
+    /// Those of the IGP.
+    Costs,
+    /// With their summary.
+    Roas,
+}
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Page {
     Roas(roas::RoaPage),

@@ -25,7 +25,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use node::{Worker, Writer, WriterTerm};
 use rib::Facts;
-use tokio::sync::{Mutex, oneshot};
+use rib::facts::Topic;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use self::questions::Nodes;
@@ -63,29 +64,28 @@ pub(crate) fn start(
     )?;
     crate::spawn("outside", move || {
         guard::watchdog::watch_this_thread("outside", crate::runtime::WATCHDOG_INTERVAL)?;
-        let turn = Mutex::new(());
         let nodes = Nodes {
             handle: handle.clone(),
             encode,
         };
-        let log = |writer: &Writer| Log {
+        let log = |writer: &Writer, topic| Log {
             nodes: &nodes,
             term: writer.term,
-            turn: &turn,
+            topic,
         };
         let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
         let of_costs = |it: &Writer| (it.config.learns_igp(), it.budget_bytes);
         crate::runtime::runtime()?.block_on(async {
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(
-                    log(it),
+                    log(it, Topic::Roas),
                     &disk,
                     settings
                 )
                 .await),
                 producers::keep_saved(&handle, &disk.data_dir),
                 while_writer(&handle, of_costs, async |it, settings| costs::run(
-                    log(it),
+                    log(it, Topic::Costs),
                     &disk.data_dir,
                     settings
                 )
@@ -139,7 +139,8 @@ async fn while_writer<S: PartialEq>(
 struct Log<'a> {
     nodes: &'a Nodes,
     term: WriterTerm,
-    turn: &'a Mutex<()>,
+    /// All that it edits.
+    topic: Topic,
 }
 
 impl Log<'_> {
@@ -175,9 +176,11 @@ impl Log<'_> {
 
     /// Returns the facts once the log has them as `edit` leaves them.
     async fn commit(self, edit: impl Fn(&mut Facts)) -> Arc<Facts> {
-        let _turn = self.turn.lock().await;
+        let topic = self.topic;
         loop {
-            let Writer { facts, term, .. } = self.writer_once(|it| !it.is_busy).await;
+            let Writer { facts, term, .. } = self
+                .writer_once(move |it| !it.are_busy[topic as usize])
+                .await;
             let mut wanted = Facts::clone(&facts);
             edit(&mut wanted);
             let (base, entries) = (facts.version(), facts.transaction_to(&wanted));
@@ -185,7 +188,7 @@ impl Log<'_> {
                 return facts;
             }
             let propose = move |worker: &mut Worker| {
-                worker.propose_facts(term, base, entries);
+                worker.propose_facts(term, base, (topic, entries));
                 Some(())
             };
             self.ask(propose).await;

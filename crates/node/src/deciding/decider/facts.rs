@@ -1,13 +1,13 @@
 //! The proposals of the node that writes the [facts](rib::facts).
 //!
-//! One entry of a transaction is under way at a time, so decisions never wait behind more than that.
+//! One entry of each transaction is under way at a time, so decisions never wait behind more than that.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use cluster::{Epoch, LogIndex};
 use rib::LocRib;
-use rib::facts::WRITER_SHARD;
+use rib::facts::{Topic, WRITER_SHARD};
 
 use crate::view::View;
 
@@ -31,6 +31,11 @@ impl WriterTerm {
 
 #[derive(Default)]
 pub(crate) struct FactProposals {
+    by_topic: [Transaction; 2],
+}
+
+#[derive(Default)]
+struct Transaction {
     unsent: VecDeque<Bytes>,
     epoch: Option<Epoch>,
     /// How many of this node's proposals must return until the last entry has.
@@ -38,37 +43,46 @@ pub(crate) struct FactProposals {
 }
 
 impl FactProposals {
-    pub(crate) fn is_busy(&self) -> bool {
-        self.awaited > 0 || !self.unsent.is_empty()
+    /// For each topic.
+    pub(crate) fn are_busy(&self) -> [bool; 2] {
+        (self.by_topic.each_ref()).map(|it| it.awaited > 0 || !it.unsent.is_empty())
     }
 
     /// Takes a transaction, if it was made for the facts that `table` has.
     pub(crate) fn begin(
         &mut self,
         (term, base): (WriterTerm, LogIndex),
-        entries: Vec<Bytes>,
+        (topic, entries): (Topic, Vec<Bytes>),
         view: &View,
         table: &LocRib,
     ) {
         if WriterTerm::of(view, table) == Some(term)
             && table.facts().version() == base
-            && !self.is_busy()
+            && !self.are_busy()[topic as usize]
         {
-            (self.unsent, self.epoch) = (entries.into(), Some(term.epoch));
+            let it = &mut self.by_topic[topic as usize];
+            (it.unsent, it.epoch) = (entries.into(), Some(term.epoch));
         }
     }
 
-    /// The entry to propose now, behind so many that are `in_flight`.
-    pub(super) fn next(&mut self, view: &View, in_flight: usize) -> Option<Bytes> {
-        if self.epoch != Some(view.shard(WRITER_SHARD).epoch) {
-            self.unsent.clear();
+    /// The entries to propose now, behind so many that are `in_flight`.
+    pub(super) fn next(&mut self, view: &View, in_flight: usize) -> Vec<Bytes> {
+        let mut entries = Vec::new();
+        for it in &mut self.by_topic {
+            if it.epoch != Some(view.shard(WRITER_SHARD).epoch) {
+                it.unsent.clear();
+            }
+            if let Some(entry) = it.unsent.pop_front_if(|_| it.awaited == 0) {
+                entries.push(entry);
+                it.awaited = in_flight + entries.len();
+            }
         }
-        let entry = self.unsent.pop_front_if(|_| self.awaited == 0)?;
-        self.awaited = in_flight + 1;
-        Some(entry)
+        entries
     }
 
     pub(super) fn handle_applied(&mut self, proposals: usize) {
-        self.awaited = self.awaited.saturating_sub(proposals);
+        for it in &mut self.by_topic {
+            it.awaited = it.awaited.saturating_sub(proposals);
+        }
     }
 }
