@@ -1,11 +1,13 @@
-# Bug 1254: a location in a second IGP instance gets no costs
+# Bug 1254: a location in a second IGP instance got no costs
 
 **Who found it.** A tester of real routers and connectors.
 
 **How it showed.** Its client had the exit at cost 100, and not that at 10.
 
-**The cause.** Only routers and prefixes that the root of `[igp]` reaches have costs.
+**The cause.** Only routers and prefixes that the root of `[igp]` reaches had costs.
 
-**The fix.** Not tried. Each location would need its own longest match, and a rule for next hops beyond its instance.
+**The fix.** If that root reaches none of a location's `routers`, one in another instance will do. Each location has its own longest match, and `track` still goes by that of `[igp]`. The reflector's own instance comes first, as the other may still have a redistributed copy of a dead router's loopback.
 
-**The test.** `location_in_another_instance.py`, which is expected to fail.
+**The test.** The two Rust tests named `bug_1254_...`, and `location_in_another_instance.py`.
+
+**The cost.** Such a location ranks next hops outside its instance by its configured costs, and no longer by those of `[igp]`. The waits for a failing feed count only the routers that `[igp]` reaches, so the location falls back at once when its instance's routes go.

@@ -12,7 +12,9 @@ const STICKY: u64 = 1 << 40;
 const IS_EVPN: u8 = 1;
 const IS_IP_VPN: u8 = 2;
 const IS_MEMBERSHIP: u8 = 3;
+const FAMILY_BITS: u8 = 3;
 const IS_STALE: u8 = 4;
+const WAS_UNREACHABLE: u8 = 8;
 
 /// What the first steps compare, in their order. Lower is better.
 ///
@@ -20,7 +22,7 @@ const IS_STALE: u8 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Merit {
-    /// The first step shares a byte with the family, as a shard holds millions of these.
+    /// The first two steps share a byte with the family, as a shard holds millions of these.
     flags: u8,
     first: u32,
     second: u64,
@@ -80,12 +82,22 @@ impl Merit {
         self
     }
 
+    /// That of the same path, if restored costs lack its tracked next hop, or if not.
+    pub(crate) fn if_unreachable(mut self, was_unreachable: bool) -> Merit {
+        self.flags = self.flags & !WAS_UNREACHABLE | (WAS_UNREACHABLE * u8::from(was_unreachable));
+        self
+    }
+
+    pub(crate) fn was_unreachable(self) -> bool {
+        self.flags & WAS_UNREACHABLE != 0
+    }
+
     pub(crate) fn is_stale(self) -> bool {
         self.flags & IS_STALE != 0
     }
 
     pub(crate) fn is_of_membership(self) -> bool {
-        self.flags & !IS_STALE == IS_MEMBERSHIP
+        self.flags & FAMILY_BITS == IS_MEMBERSHIP
     }
 
     /// What its [`Merit::leading_steps`] compare.
@@ -95,7 +107,7 @@ impl Merit {
 
     /// The steps that follow staleness in its family.
     pub(crate) fn leading_steps(self) -> [Step; 2] {
-        match self.flags & !IS_STALE {
+        match self.flags & FAMILY_BITS {
             IS_EVPN => [Step::MacMobility, Step::LocalPref],
             IS_IP_VPN => [Step::LocalPref, Step::AcceptOwn],
             _ => [Step::LocalPref, Step::Aigp],

@@ -69,7 +69,8 @@ impl Worker {
             }
         }
         if view.config.learns_igp() {
-            let has_costs = facts.igp_prefixes().is_some();
+            // Those from the disk do not count.
+            let has_costs = facts.cost_summary().is_some_and(|it| it.routers > 0);
             kinds.push((COSTS, has_costs));
             // A silent cluster has heard nothing of the IGP between two upgrades.
             if has_costs && !view.map.duty.speaks() {

@@ -33,15 +33,31 @@ pub fn roots_of(config: &Config) -> Roots {
     learning.map(|it| (it.id, it.routers.clone())).collect()
 }
 
+/// The cost of a prefix from a location that does not reach it.
+pub const NO_ROUTE: u32 = u32::MAX;
+
+/// How much of the IGP some costs cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// All of it.
+    #[default]
+    Whole,
+    /// A producer has yet to return after a cold start, so a next hop without a route may be alive.
+    Partial,
+    /// The same, but the costs from before that start fill the gaps.
+    Restored,
+}
+
 /// What the shortest-path searches have found.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CostTable {
     /// Those that have costs.
     pub locations: Vec<LocationId>,
-    /// Every prefix that is reached, but for default routes, with its cost from each of those.
+    /// Every prefix that is reached, but for default routes, with its cost from each of those. A named
+    /// location that reaches only a shorter prefix has the cost of that.
     pub rows: BTreeMap<Prefix, Vec<u32>>,
-    /// A producer has yet to return after a cold start, so a next hop without a route may be alive.
-    pub is_partial: bool,
+    /// Whether those are all.
+    pub extent: Extent,
 }
 
 /// Where the costs have come from. A new writer goes on from this.
@@ -80,7 +96,7 @@ pub(crate) struct Layout {
     locations: Vec<LocationId>,
     /// The lengths in use, the longest first, for IPv4 and for IPv6.
     lengths: [Vec<u8>; 2],
-    is_partial: bool,
+    extent: Extent,
 }
 
 /// In rising order.
@@ -96,40 +112,42 @@ impl CostPage {
 
 /// What the IGP has for one next hop.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Reach<'a> {
-    /// Nothing has been learned of it yet.
-    Unknown,
-    NoRoute,
-    /// By a prefix of this length, with its cost from each location.
-    Route(u8, &'a Layout, &'a [u32]),
+pub(crate) struct Reach<'a> {
+    extent: Extent,
+    /// The length and the cost of the route from the reflector's own location.
+    own: Option<(u8, u32)>,
+    /// Both are empty unless some location has a route.
+    locations: &'a [LocationId],
+    costs: &'a [u32],
 }
 
 impl Reach<'_> {
     /// The learned cost, or else the configured one. A location whose own are not known has those of `[igp]`.
     #[inline]
     pub(crate) fn cost(self, location: &Location, next_hop: IpAddr) -> u32 {
-        if let (Reach::Route(_, layout, costs), false) = (self, location.routers.is_empty()) {
-            let column = layout.locations.iter().position(|&it| it == location.id);
-            return costs[column.unwrap_or(0)];
-        }
-        location.igp.cost(next_hop)
+        let learned = match self.locations.iter().position(|&it| it == location.id) {
+            _ if location.routers.is_empty() => None,
+            Some(column @ 1..) => Some(self.costs[column]).filter(|&it| it != NO_ROUTE),
+            _ => self.own.map(|it| it.1),
+        };
+        learned.unwrap_or_else(|| location.igp.cost(next_hop))
     }
 
     /// Whether a path of `family` by that next hop may not be used (RFC 4271 section 9.1.2.1).
     #[inline]
     pub(crate) fn is_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
-        let length = match self {
-            Reach::Unknown
-            | Reach::Route(
-                _,
-                Layout {
-                    is_partial: true, ..
-                },
-                _,
-            ) => return false,
-            Reach::NoRoute => 0,
-            Reach::Route(length, ..) => length,
-        };
+        self.extent == Extent::Whole && self.lacks_route(config, family, next_hop)
+    }
+
+    /// Whether it was so when the cluster stopped. It may have returned since, so its paths only lose to all others.
+    #[inline]
+    pub(crate) fn was_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+        self.extent == Extent::Restored && self.lacks_route(config, family, next_hop)
+    }
+
+    #[inline]
+    fn lacks_route(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+        let length = self.own.map_or(0, |it| it.0);
         // No packet follows the routes of these families.
         let is_signalling = family.is_flowspec()
             || matches!(
@@ -166,22 +184,34 @@ impl Facts {
     /// By the longest match.
     #[inline]
     pub(crate) fn reach(&self, next_hop: IpAddr) -> Reach<'_> {
-        let Some(Page::CostLayout(layout)) = self.page(COST_LAYOUT) else {
-            return Reach::Unknown;
+        let mut reach = Reach {
+            extent: Extent::Partial,
+            own: None,
+            locations: &[],
+            costs: &[],
         };
+        let Some(layout) = self.cost_layout() else {
+            return reach;
+        };
+        reach.extent = layout.extent;
         let next_hop = next_hop.to_canonical();
         let route = |&length: &u8| {
             let prefix = Prefix::new(next_hop, length)?;
             let rows = self.cost_page(page_of(prefix, COST_PAGES));
             let at = rows.binary_search_by_key(&prefix, |it| it.0).ok()?;
-            Some(Reach::Route(length, layout, &rows[at].1))
+            Some((length, &rows[at].1))
         };
-        let mut lengths = layout.lengths[usize::from(next_hop.is_ipv6())].iter();
-        lengths.find_map(route).unwrap_or(if layout.is_partial {
-            Reach::Unknown
-        } else {
-            Reach::NoRoute
-        })
+        let lengths = layout.lengths[usize::from(next_hop.is_ipv6())].iter();
+        for (length, costs) in lengths.filter_map(route) {
+            if reach.costs.is_empty() {
+                (reach.locations, reach.costs) = (&layout.locations, costs);
+            }
+            if costs[0] != NO_ROUTE {
+                reach.own = Some((length, costs[0]));
+                break;
+            }
+        }
+        reach
     }
 
     /// The cost of a next hop from a location.
@@ -192,10 +222,7 @@ impl Facts {
     /// The IGP's route to a next hop, and whether paths by it are used.
     pub fn resolve(&self, config: &Config, next_hop: IpAddr) -> (Option<Prefix>, bool) {
         let reach = self.reach(next_hop);
-        let route = match reach {
-            Reach::Route(length, ..) => Prefix::new(next_hop.to_canonical(), length),
-            _ => None,
-        };
+        let route = (reach.own).and_then(|it| Prefix::new(next_hop.to_canonical(), it.0));
         (route, !reach.is_gone(config, Family::Ipv4, next_hop))
     }
 
@@ -205,9 +232,27 @@ impl Facts {
         Some(COST_PAGES.map(|it| self.cost_page(it).len()).sum())
     }
 
-    /// See [`CostTable::is_partial`].
-    pub fn has_partial_costs(&self) -> bool {
-        matches!(self.page(COST_LAYOUT), Some(Page::CostLayout(it)) if it.is_partial)
+    fn cost_layout(&self) -> Option<&Layout> {
+        match self.page(COST_LAYOUT)? {
+            Page::CostLayout(layout) => Some(layout),
+            _ => None,
+        }
+    }
+
+    /// None if there are no costs.
+    pub fn cost_extent(&self) -> Option<Extent> {
+        Some(self.cost_layout()?.extent)
+    }
+
+    /// A copy of all costs.
+    pub fn cost_table(&self) -> Option<CostTable> {
+        let layout = self.cost_layout()?;
+        let rows = COST_PAGES.flat_map(|it| self.cost_page(it));
+        Some(CostTable {
+            locations: layout.locations.clone(),
+            rows: rows.inspect(|_| guard::progress()).cloned().collect(),
+            extent: layout.extent,
+        })
     }
 
     /// None unless costs are to be learned.
@@ -235,7 +280,7 @@ impl Facts {
         CostTable {
             locations,
             rows,
-            is_partial,
+            extent,
         }: CostTable,
     ) {
         let mut pages = BTreeMap::<usize, CostPage>::new();
@@ -253,7 +298,7 @@ impl Facts {
         all[COST_LAYOUT] = Some(Arc::new(Page::CostLayout(Layout {
             locations,
             lengths,
-            is_partial,
+            extent,
         })));
         for number in COST_PAGES {
             all[number] = pages.remove(&number).map(|it| Arc::new(Page::Costs(it)));
@@ -267,11 +312,14 @@ impl Facts {
 
     pub(super) fn reaches_the_same_as(&self, other: &Facts) -> bool {
         let is_same = |number| {
-            let [ours, theirs] =
-                [self, other].map(|it| it.cost_page(number).iter().map(|row| row.0));
+            let [ours, theirs] = [self, other].map(|it| {
+                it.cost_page(number)
+                    .iter()
+                    .map(|row| (row.0, row.1[0] == NO_ROUTE))
+            });
             self.shares_page(other, number) || ours.eq(theirs)
         };
-        self.has_partial_costs() == other.has_partial_costs() && { COST_PAGES }.all(is_same)
+        self.cost_extent() == other.cost_extent() && { COST_PAGES }.all(is_same)
     }
 
     /// False if every next hop has the same route and costs under both.
@@ -292,7 +340,7 @@ fn bug_1250_partial_costs_make_no_next_hop_unreachable() {
         facts.set_costs(CostTable {
             locations: vec![LocationId::OWN],
             rows: [("10.0.0.0/8".parse().unwrap(), vec![7])].into(),
-            is_partial,
+            extent: [Extent::Whole, Extent::Partial][usize::from(is_partial)],
         });
         for next_hop in [[10, 0, 0, 2], [11, 0, 0, 2]] {
             assert_eq!(facts.resolve(&config, next_hop.into()).1, is_partial);
@@ -301,4 +349,33 @@ fn bug_1250_partial_costs_make_no_next_hop_unreachable() {
         facts
     });
     assert!(whole.may_change_any_route(&partial, &config));
+}
+
+#[test]
+fn bug_1254_a_route_in_another_instance_serves_only_the_locations_there() {
+    let config = Config::parse(
+        "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+        [igp]
+        routers = ['10.0.0.1']
+        track = ['10.0.0.0/24']
+        location.region = { routers = ['10.0.0.11'], default_cost = 99 }",
+    )
+    .unwrap();
+    let rows = [
+        ("10.0.0.0/8", [7, NO_ROUTE]),
+        ("10.0.0.12/32", [NO_ROUTE, 10]),
+    ];
+    let mut facts = Facts::default();
+    facts.set_costs(CostTable {
+        locations: config.locations.iter().map(|it| it.id).collect(),
+        rows: rows.map(|it| (it.0.parse().unwrap(), it.1.into())).into(),
+        extent: Extent::Whole,
+    });
+    let costs = |host| [0, 1].map(|it| facts.cost(&config.locations[it], [10, 0, 0, host].into()));
+    assert_eq!([costs(12), costs(13)], [[7, 10], [7, 99]]);
+    let summary = Some("10.0.0.0/8".parse().unwrap());
+    assert_eq!(
+        facts.resolve(&config, [10, 0, 0, 12].into()),
+        (summary, false)
+    );
 }

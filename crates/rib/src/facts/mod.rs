@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::ledger::Ledger;
 pub use self::{
-    costs::{CostSummary, CostTable, Producer, Roots, roots_of},
+    costs::{CostSummary, CostTable, Extent, NO_ROUTE, Producer, Roots, roots_of},
     roas::{CacheState, Roa, RoaChanges, RoaError, RoaState, RoaSummary, RoaTable},
 };
 

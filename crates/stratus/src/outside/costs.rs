@@ -13,10 +13,10 @@ use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::Log;
 use super::snapshot::{self, Unread, guarded};
 use super::topology::Topology;
 use super::watch::{ImportWatch, LONGEST_DELAY, POLL, Watch};
+use super::{Log, saved_costs};
 use crate::clock::unix_time;
 
 /// New costs can move most best paths. So the pause after them doubles while they keep coming (RFC 8405).
@@ -64,6 +64,9 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
     if costs.summary.routers == 0 && costs.summary.expected.is_none() {
         costs.summary.expected = super::producers::load(data_dir).await;
     }
+    if costs.summary.expected.is_some() {
+        restore(log, data_dir).await;
+    }
     costs.import.is_uniform(&log.writer().await);
     costs.watch.inherited = costs.summary.trusted.clone();
     let (mut pause, mut published) = (FIRST_PAUSE, Instant::now());
@@ -93,10 +96,9 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         let edit = |facts: &mut rib::Facts| {
             facts.set_cost_summary(costs.summary.clone());
             if let Some(table) = table.clone() {
-                let is_partial = costs.summary.expected.is_some();
-                facts.set_costs(CostTable {
-                    is_partial,
-                    ..table
+                facts.set_costs(match costs.summary.expected {
+                    Some(_) => saved_costs::fill_gaps(table, facts),
+                    None => table,
                 });
             }
         };
@@ -107,6 +109,17 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
             };
             published = Instant::now();
         }
+    }
+}
+
+/// Puts the saved costs in force, unless there are others.
+async fn restore(log: Log<'_>, data_dir: &Path) {
+    let Writer { facts, config, .. } = log.writer().await;
+    if facts.cost_extent().is_none()
+        && let Some(table) = saved_costs::load(data_dir, roots_of(&config)).await
+    {
+        info!("the saved IGP costs rank paths until the BGP-LS peers are back");
+        log.commit(|facts| facts.set_costs(table.clone())).await;
     }
 }
 

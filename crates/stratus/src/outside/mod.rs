@@ -14,6 +14,7 @@ mod relay;
 mod roas;
 mod rtr;
 mod saved;
+mod saved_costs;
 mod snapshot;
 mod topology;
 mod watch;
@@ -84,6 +85,7 @@ pub(crate) fn start(
                 )
                 .await),
                 producers::keep_saved(&handle, &disk.data_dir),
+                saved_costs::keep_saved(&handle, &disk.data_dir),
                 while_writer(&handle, of_costs, async |it, settings| costs::run(
                     log(it, Topic::Costs),
                     &disk.data_dir,

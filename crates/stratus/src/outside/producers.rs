@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -24,16 +25,21 @@ pub(super) async fn load(data_dir: &Path) -> Option<Sources> {
     postcard::from_bytes(&aside(move || saved::read(&path)).await?.ok()?).ok()
 }
 
+/// The facts in the log, and whether the cluster is known to hear no IGP.
+pub(super) async fn look(handle: &Handle) -> (Option<Arc<rib::Facts>>, bool) {
+    let (reply, answer) = oneshot::channel();
+    let call = move |worker: &mut node::Worker, _| {
+        drop(reply.send((worker.facts(), worker.ignores_igp())))
+    };
+    handle.workers[handle.threads.of_deciding()].send_quietly(Letter::Call(Box::new(call)));
+    answer.await.unwrap_or_default()
+}
+
 pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
     let mut last = load(data_dir).await;
     loop {
         tokio::time::sleep(ROLE_POLL).await;
-        let (reply, answer) = oneshot::channel();
-        let call = move |worker: &mut node::Worker, _| {
-            drop(reply.send((worker.facts(), worker.ignores_igp())))
-        };
-        handle.workers[handle.threads.of_deciding()].send_quietly(Letter::Call(Box::new(call)));
-        let (facts, ignores_igp) = answer.await.unwrap_or_default();
+        let (facts, ignores_igp) = look(handle).await;
         if last.take_if(|_| ignores_igp).is_some() {
             let path = data_dir.join(FILE);
             aside(move || std::fs::remove_file(path)).await;

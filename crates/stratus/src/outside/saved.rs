@@ -25,7 +25,7 @@ use crate::threads::worker::Letter;
 
 const FILE: &str = "roas";
 const LONGEST_SAVE: Duration = Duration::from_secs(1);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+pub(super) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// These spare the disk. A million ROAs are saved about every seven minutes.
 const BETWEEN_SAVES: Duration = Duration::from_secs(1);
 const WRITTEN_BYTES_PER_S: u64 = 50_000;
@@ -82,7 +82,7 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Di
                 }
             };
             drop(facts);
-            pause = BETWEEN_SAVES + Duration::from_secs(bytes.len() as u64 / WRITTEN_BYTES_PER_S);
+            pause = pause_after(bytes.len());
             let failure = write(&data_dir, FILE, bytes).err();
             if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
                 warn!(%error, "cannot save the ROAs");
@@ -91,6 +91,11 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Di
         }
     })?;
     Ok(disk)
+}
+
+/// How long the disk is spared after a file of this length.
+pub(super) fn pause_after(bytes: usize) -> Duration {
+    BETWEEN_SAVES + Duration::from_secs(bytes as u64 / WRITTEN_BYTES_PER_S)
 }
 
 fn encode(facts: &Facts, summary: &RoaSummary) -> Vec<u8> {

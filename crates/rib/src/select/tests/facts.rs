@@ -6,7 +6,7 @@ use config::LocationId;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::facts::{CostTable, Facts, Roa, RoaState, RoaSummary, RoaTable};
+use crate::facts::{CostTable, Extent, Facts, Roa, RoaState, RoaSummary, RoaTable};
 
 const RULES: &str = r#"
 [[policy.in.term]]
@@ -67,7 +67,7 @@ pub(super) fn facts(
     facts.set_costs(CostTable {
         locations: vec![LocationId::OWN, LocationId::named("east")],
         rows: costs.into_iter().map(row).collect(),
-        is_partial: false,
+        extent: Extent::Whole,
     });
     facts
 }
@@ -246,4 +246,45 @@ fn a_standby_that_is_ahead_keeps_the_pace_when_it_takes_over() {
     let is_new = |&it: &u8| owner.best(numbered(it)).unwrap().0 == source(Role::Ebgp, 2).address;
     assert_eq!((0..PREFIXES).filter(is_new).count(), 2);
     assert!(owner.outcome().iter().zip(before).all(|it| *it.0 != it.1));
+}
+
+#[test]
+fn bug_1252_a_next_hop_that_restored_costs_lack_is_the_last_resort() {
+    let whole = facts([], [(2, [1, 1])]);
+    let of_extent = |extent| {
+        let mut facts = whole.clone();
+        facts.set_costs(CostTable {
+            extent,
+            ..whole.cost_table().unwrap()
+        });
+        facts
+    };
+    for (is_ranked, has_paths_first) in [(false, false), (false, true), (true, true)] {
+        let mut owner = owner(is_ranked);
+        owner.learn(&of_extent(if has_paths_first {
+            Extent::Partial
+        } else {
+            Extent::Restored
+        }));
+        // The client's path has the higher LOCAL_PREF.
+        owner.offer((0, 0), Some((1, 1)));
+        owner.offer((0, 2), Some((1, 2)));
+        owner.offer((1, 0), Some((1, 1)));
+        let (dead, living) = (source(Role::Client, 0), source(Role::Ebgp, 2));
+        for (extent, expected) in [
+            (Extent::Restored, [Some(&living), Some(&dead)]),
+            (Extent::Partial, [Some(&dead), Some(&dead)]),
+            (Extent::Whole, [Some(&living), None]),
+        ] {
+            owner.outcome();
+            owner.learn(&of_extent(extent));
+            owner.outcome();
+            let best = [0, 1].map(|it| owner.best(numbered(it)).map(|it| it.0));
+            assert_eq!(
+                best,
+                expected.map(|it| it.map(|it| it.address)),
+                "{extent:?}"
+            );
+        }
+    }
 }

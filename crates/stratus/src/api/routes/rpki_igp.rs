@@ -235,9 +235,10 @@ fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<
     );
     let partial =
         "a BGP-LS peer has yet to return from the restart, so every next hop counts as reachable";
-    let reason = summary
-        .frozen
-        .or(facts.has_partial_costs().then(|| partial.to_owned()));
+    let reason = summary.frozen.or(facts
+        .cost_extent()
+        .filter(|&it| it != rib::facts::Extent::Whole)
+        .map(|_| partial.to_owned()));
     let state = match (prefixes, &reason) {
         _ if !config.learns_igp() => "off",
         (None, _) => "absent",

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use bgp::Prefix;
 use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
-use rib::facts::{CostSummary, CostTable, Roots};
+use rib::facts::{CostSummary, CostTable, NO_ROUTE, Roots};
 
 use super::link_state::{Link, Node, Origin, Record, Statement};
 
@@ -87,8 +87,9 @@ impl Topology {
         let (mut table, mut summary) = (CostTable::default(), CostSummary::default());
         let mut rows = vec![Vec::new(); self.prefixes.len()];
         for (number, (location, routers)) in roots.iter().enumerate() {
-            let root = self.first_root(routers, is_reached).filter(|_| number > 0);
-            let (address, root) = root.unwrap_or(own);
+            let root = (self.first_root(routers, is_reached))
+                .or_else(|| self.root_in_other_instance(&graph, routers, own.1));
+            let (address, root) = root.filter(|_| number > 0).unwrap_or(own);
             let distances = self.distances(&graph, root);
             for (row, advertisers) in rows.iter_mut().zip(self.prefixes.values()) {
                 guard::progress();
@@ -96,7 +97,7 @@ impl Topology {
                     |it: &Advertiser| Some(distances[it.router.index()]? + u64::from(it.metric));
                 let cost = advertisers.iter().filter_map(by).min();
                 row.reserve_exact(roots.len() - number);
-                row.push(cost.map_or(u32::MAX, |it| it.min((u32::MAX - 1).into()) as u32));
+                row.push(cost.map_or(NO_ROUTE, |it| it.min((NO_ROUTE - 1).into()) as u32));
             }
             table.locations.push(*location);
             summary.roots.push((*location, address));
@@ -104,8 +105,9 @@ impl Topology {
         let all = self.prefixes.keys().copied().zip(rows);
         (table.rows).extend(
             all.inspect(|_| guard::progress())
-                .filter(|it| it.1[0] < u32::MAX),
+                .filter(|it| it.1.iter().any(|&it| it != NO_ROUTE)),
         );
+        inherit_costs(&mut table.rows);
         let reached = graph.node_indices().filter(|&it| is_reached(it));
         summary.routers = reached
             .filter(|it| self.nodes[it.index()].is_router())
@@ -133,5 +135,20 @@ impl Topology {
         let usable = EdgeFiltered::from_fn(graph, carries);
         let found = petgraph::algo::dijkstra(&usable, root, None, |it| u64::from(*it.weight()));
         Vec::from_iter(graph.node_indices().map(|it| found.get(&it).copied()))
+    }
+}
+
+/// Where a named location does not reach a prefix, gives it the cost of the longest that it reaches and that covers it.
+fn inherit_costs(rows: &mut BTreeMap<Prefix, Vec<u32>>) {
+    let with_gaps = rows.iter().filter(|it| it.1[1..].contains(&NO_ROUTE));
+    let mut with_gaps = Vec::from_iter(with_gaps.map(|it| *it.0));
+    with_gaps.sort_by_key(|it| it.len());
+    for prefix in with_gaps {
+        guard::progress();
+        let covering = |length| rows.get(&Prefix::new(prefix.address(), length)?).cloned();
+        if let Some(shorter) = (0..prefix.len()).rev().find_map(covering) {
+            let costs = rows.entry(prefix).or_default().iter_mut().zip(shorter);
+            (costs.skip(1).filter(|it| *it.0 == NO_ROUTE)).for_each(|it| *it.0 = it.1);
+        }
     }
 }

@@ -76,6 +76,19 @@ impl Topology {
         candidates.find(|it| is_reached(it.1))
     }
 
+    /// The first of `routers` that reaches another router, in another instance than the reflector's `own` root.
+    pub(super) fn root_in_other_instance(
+        &self,
+        graph: &DiGraph<(), u32>,
+        routers: &[IpAddr],
+        own: NodeIndex,
+    ) -> Option<(IpAddr, NodeIndex)> {
+        let instance = |it: NodeIndex| self.nodes[it.index()].instance;
+        let parts = Components::new(graph, &self.nodes);
+        let mut candidates = self.candidates(routers, |it| parts.size(it)).into_iter();
+        candidates.find(|it| instance(it.1) != instance(own) && parts.size(it.1) > 1)
+    }
+
     /// The owners of these loopbacks in turn, the one with the greatest `reach` first where several tie.
     /// Other routers of their instances that claim them come last, as one may have replaced an owner.
     fn candidates(
