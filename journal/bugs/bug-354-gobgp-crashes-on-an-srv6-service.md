@@ -14,3 +14,5 @@
 
 **What is left.** GoBGP clients still crash. A reflector must pass unknown sub-TLVs on (RFC 9252 section 2), so only `attributes.discard` helps, as the documents now say.
 We looked again for a small correction. To strip the attribute or its unknown parts by default would break SRv6 for every other client, and no OPEN says which program a peer runs.
+
+A further look found no other attempt. The attribute is valid and end to end, so any default that spares GoBGP takes something from a conforming client. The case tests the remedy with `REMEDY=1`.

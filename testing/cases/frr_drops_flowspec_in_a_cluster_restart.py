@@ -4,7 +4,7 @@
 Promises: H7 and F2.
 Cause: it seems to be a limit of FRR. The case also passes once that page has a line on FRR and flowspec.
 
-CONTROL=1 judges a unicast route instead.
+CONTROL=1 judges a unicast route instead. REMEDY=1 gives FRR and the source a second cluster, as the manual advises.
 """
 
 from reports import *
@@ -27,9 +27,16 @@ def check(net):
     settings = "graceful_restart = true\nlong_lived_stale_time = 14_400\nhold_time = 6"
     reflector = Cluster(net, 1, group("edges", "client", "ipv4 ipv4-flowspec", EDGES, settings))
     reflector.settle()
-    frr, source = Frr(net, 1, FRR), net.peer("198.19.1.1", (V4, FLOWSPEC), hold=6)
+    text, sources = FRR, [net.peer("198.19.1.1", (V4, FLOWSPEC), hold=6)]
+    if ENV("REMEDY"):
+        twin = Cluster(net, 2, group("edges", "client", "ipv4 ipv4-flowspec", EDGES, settings))
+        twin.settle()
+        text = re.sub(r".*198\.18\.0\.1 .*\n", lambda it: it[0] + it[0].replace("198.18.0.1", twin.address), FRR)
+        sources.append(dial(net, "198.19.1.1", twin, (V4, FLOWSPEC), hold=6))
+    frr = Frr(net, 1, text)
     reach = attribute(0x80, 14, struct.pack("!HBBBBB", *FLOWSPEC, 0, 0, 5, 1) + nlri("21.0.0.0/24"))
-    source.send(source.announcement([route(V4, "20.0.0.0/24")]) + update(reach + USUAL + attribute(0xC0, 16, b"\x80\x06" + bytes(6))))
+    for source in sources:
+        source.send(source.announcement([route(V4, "20.0.0.0/24")]) + update(reach + USUAL + attribute(0xC0, 16, b"\x80\x06" + bytes(6))))
     held = lambda: {"unicast": "20.0.0.0/24" in frr("show bgp ipv4"), "flowspec": "21.0.0.0/24" in frr("show bgp ipv4 flowspec detail")}
     assert until(lambda: all(held().values()), 20)
     time.sleep(2)

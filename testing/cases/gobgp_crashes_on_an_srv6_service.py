@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A client sends one route with a well-formed Prefix-SID (40) attribute, for each of VALUES in turn.
 A GoBGP client and a GoBGP eBGP peer must keep their sessions, or else docs/standards.md must warn of it. Needs GoBGP 3.10.
-CONTROL=1 sends the same bytes as attribute 99."""
+CONTROL=1 sends the same bytes as attribute 99. REMEDY=1 discards the attribute, as that page advises."""
 
 from operating import *
 
@@ -49,4 +49,4 @@ def check(lab):
 
 if not shutil.which("gobgpd"):
     sys.exit(2)
-run_lab(check, config(outside='export = "any"\n'), seconds=240)
+run_lab(check, config(clients="attributes.discard = [40]" * bool(ENV("REMEDY")), outside='export = "any"\n'), seconds=240)
