@@ -6,7 +6,7 @@
 
 **The cause.** Each area's loss was under a third, and was published.
 
-**The fix.** The costs stay for 25 s if more than two routers vanish, records and all, together with a peer whose routes had made the costs. Each such peer has its own deadline, and the wait ends sooner if the routers return.
+**The fix.** The costs stay for 25 s if more than two routers (or [fewer](bug-1336-small-areas-leave-with-their-producers.md)) vanish, records and all, together with a peer whose routes had made the costs. Each such peer has its own deadline, and the wait ends sooner if the routers return.
 
 **The test.** `feeds_that_end_in_turn_leave_half_an_igp.py`, and the cases of bugs 1257 and 1258.
 

@@ -3,9 +3,10 @@
 Five of the six areas lose their routes until a feed returns.
 
 Promises: K11 (the last costs stay while the feed is absent), K9.
-Cause: `is_feed_missing` in `Costs::adopt` (outside/costs.rs) needs over `FEW_ROUTERS` in one step, and each step is the next one's base.
+Cause: `Costs::adopt` (outside/costs.rs) waited only after a loss of over `FEW_ROUTERS` in one step, and each step was the next one's base.
 
 RETURN=1: one `apply` resets all producers together, and they return in turn. CONTROL=1: each area has three routers.
+AWAY=1: only one area's producers leave, for over 25 s. REMEDY=1 gives the producers graceful restart.
 """
 
 from connectors import *
@@ -24,7 +25,7 @@ AREAS, SIZE = range(10, 70, 10), 3 if CONTROL else 2
 
 
 def export(area):
-    pair = [Producer(f"198.19.8.{area + it}") for it in (1, 2)]
+    pair = [Producer(f"198.19.8.{area + it}", restart=120 if ENV("REMEDY") else None) for it in (1, 2)]
     for producer in pair:
         producer.router(1)
         for it in range(area, area + SIZE):
@@ -47,6 +48,10 @@ def check(lab):
         for area in AREAS:
             time.sleep(2.5)
             export(area)
+    elif ENV("AWAY") == "1":
+        for it in producers[:2]:
+            it.peer.hang_up()
+        time.sleep(22)
     else:
         for it in producers:
             it.peer.hang_up()

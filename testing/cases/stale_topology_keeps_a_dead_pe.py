@@ -8,7 +8,7 @@ for up to the four hours of the stale time. `show igp` says `current`, so no ale
 
 Promises: K9 (a tracked next hop is usable only while it is reached), K11 (`show igp` says why costs stay) and B3.
 
-CONTROL=1: no long-lived stale time.
+CONTROL=1: no long-lived stale time. REFLECTED=1: the sound producer is behind a reflector too.
 """
 
 import os
@@ -38,6 +38,12 @@ class Producer(connectors.Producer):
             self.router(n)
             self.link(1, n, n)
         self.end()
+
+    def announcement(self, field, state):
+        if os.environ.get("REFLECTED") != "1":
+            return super().announcement(field, state)
+        reflected = connectors.attribute(0x80, 9, self.peer.id) + connectors.attribute(0x80, 10, bytes([10, 9, 9, 9]))
+        return connectors.update(super().announcement(field, state)[23:] + reflected)
 
 
 def check(net):

@@ -79,7 +79,9 @@ pub struct CostSummary {
     pub doubted_until: Option<u64>,
     /// The same for the death of the root's part of the IGP, while the rest has dropped its links to that.
     pub root_doubted_until: Option<u64>,
-    /// The same for each of the `sources` that has left and taken routers with it.
+    /// The same for a table that seems to be on its way out, as routers that are reached have lost their Node NLRI.
+    pub torn_until: Option<u64>,
+    /// The same for each of the `sources` and `originators` that has left and taken routers with it.
     pub departed: BTreeMap<IpAddr, u64>,
     /// After a cold start: the sources that the costs had before, and how many routers they reached.
     pub expected: Option<(BTreeSet<IpAddr>, u32)>,
@@ -89,6 +91,12 @@ pub struct CostSummary {
     pub sources: BTreeSet<IpAddr>,
     /// How many routers those have told of, reached or not.
     pub known_routers: u32,
+    /// How many of those that are reached have a Node NLRI.
+    pub described_routers: u32,
+    /// The routers that have exported those routes, also from behind a reflector.
+    pub originators: BTreeSet<IpAddr>,
+    /// Hashes of the routes that a producer has withdrawn, and of which long-lived stale copies are left.
+    pub withdrawn: BTreeSet<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,7 +279,7 @@ impl Facts {
 
     /// Replaces the summary.
     pub fn set_cost_summary(&mut self, summary: CostSummary) {
-        self.pages_mut()[COST_SUMMARY] = Some(Arc::new(Page::CostSummary(summary)));
+        self.pages_mut()[COST_SUMMARY] = Some(Arc::new(Page::CostSummary(summary.into())));
     }
 
     /// Replaces all costs.

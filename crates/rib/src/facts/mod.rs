@@ -42,7 +42,7 @@ pub enum Topic {
 enum Page {
     Roas(roas::RoaPage),
     RoaSummary(RoaSummary),
-    CostSummary(CostSummary),
+    CostSummary(Box<CostSummary>),
     CostLayout(costs::Layout),
     Costs(costs::CostPage),
 }

@@ -13,7 +13,8 @@ use rib::facts::{CostSummary, CostTable, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::snapshot::{self, Unread, guarded};
+use super::losses::{Provenance, is_torn};
+use super::snapshot::{self, Snapshot, Unread, guarded};
 use super::topology::Topology;
 use super::watch::{ImportWatch, LONGEST_DELAY, POLL, Watch};
 use super::{Log, saved_costs};
@@ -32,7 +33,7 @@ const FEED_DOUBT_TIME: Duration = Duration::from_secs(25);
 const RETURN_TIME: Duration = Duration::from_secs(120);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
-/// The loss of so many routers is never laid to the feed.
+/// The loss of so many routers is laid to the feed only if a producer has left, and no other is a witness.
 const FEW_ROUTERS: u32 = 2;
 
 const IMPORT_CHANGES: &str = "a change of the configuration is being applied to the BGP-LS routes";
@@ -46,6 +47,10 @@ struct Costs<'a> {
     import: ImportWatch,
     /// That of the costs in force, unless they are an earlier writer's.
     topology: Option<Topology>,
+    /// Who had exported that.
+    provenance: Option<Provenance>,
+    /// How many routers with a Node NLRI the last read reached.
+    described_routers: u32,
 }
 
 pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes): (bool, usize)) {
@@ -60,6 +65,8 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         watch: Watch::new(Instant::now()),
         import: ImportWatch::default(),
         topology: None,
+        provenance: None,
+        described_routers: 0,
     };
     if costs.summary.routers == 0 && costs.summary.expected.is_none() {
         costs.summary.expected = super::producers::load(data_dir).await;
@@ -133,11 +140,11 @@ fn wanted_roots(writer: &Writer, before: &Roots) -> Roots {
     roots
 }
 
-/// Returns whether a source that has taken routers with it still has time to return.
+/// Returns whether a producer that has taken more than `few` routers with it still has time to return.
 fn review_departed(
     summary: &mut CostSummary,
     sources: &BTreeSet<IpAddr>,
-    found: &CostSummary,
+    (found, few): (&CostSummary, u32),
     now: Duration,
 ) -> bool {
     let until = |it| {
@@ -150,26 +157,28 @@ fn review_departed(
                 .unwrap_or((now + FEED_DOUBT_TIME).as_secs()),
         )
     };
-    summary.departed = summary
-        .sources
+    summary.departed = (&summary.sources | &summary.originators)
         .difference(sources)
         .copied()
         .map(until)
         .collect();
-    summary.routers > found.routers + FEW_ROUTERS
-        && summary.known_routers > found.known_routers + FEW_ROUTERS
+    summary.routers > found.routers + few
+        && summary.known_routers > found.known_routers + few
         && summary.departed.values().any(|&it| it > now.as_secs())
 }
 
 /// The first costs after a cold start are partial until the sources or the routers are back.
 fn review_expected(summary: &mut CostSummary, now: Duration) {
-    let until = summary
+    let mut until = summary
         .expected_until
         .unwrap_or((now + RETURN_TIME).as_secs());
     summary.expected.take_if(|(sources, routers)| {
-        // A missing producer may itself be one of the routers.
         let missing = sources.difference(&summary.sources).count() as u32;
-        missing == 0 || summary.routers + missing >= *routers || now.as_secs() >= until
+        // Each missing producer may be one of the routers, and dead, or may have a small area of its own.
+        if summary.routers + missing >= *routers {
+            until = until.min((now + FEED_DOUBT_TIME).as_secs());
+        }
+        missing == 0 || summary.routers >= *routers || now.as_secs() >= until
     });
     summary.expected_until = summary.expected.as_ref().and(Some(until));
 }
@@ -181,13 +190,19 @@ impl Costs<'_> {
         let CostSummary {
             doubted_until,
             root_doubted_until,
+            torn_until,
             expected_until,
             departed,
             ..
         } = &mut self.summary;
-        let single = [doubted_until, root_doubted_until, expected_until]
-            .into_iter()
-            .flatten();
+        let single = [
+            doubted_until,
+            root_doubted_until,
+            torn_until,
+            expected_until,
+        ]
+        .into_iter()
+        .flatten();
         single
             .chain(departed.values_mut())
             .find(is_over)
@@ -232,6 +247,7 @@ impl Costs<'_> {
         let (table, found) =
             (self.costs_in(topology).ok()).filter(|it| !self.is_large_loss(&it.1))?;
         (self.summary.routers, self.summary.roots) = (found.routers, found.roots);
+        self.summary.described_routers = found.described_routers;
         Some(table)
     }
 
@@ -262,10 +278,11 @@ impl Costs<'_> {
         if is_changing && !self.watch.put_off(Instant::now()) && may_wait {
             return Ok(None);
         }
-        let snapshot = match snapshot {
+        let mut snapshot = match snapshot {
             Err(later @ Unread::Later(_)) => return Err(later),
             read => read,
         };
+        let provenance = (snapshot.as_mut().map(|it| self.trace(it, &writer))).unwrap_or_default();
         // The doubt runs only while a whole feed goes on showing the loss.
         let doubted_until = self.summary.doubted_until.take();
         let sources = snapshot.as_ref().map(|it| it.sources()).unwrap_or_default();
@@ -282,6 +299,7 @@ impl Costs<'_> {
         if sources.is_empty() {
             // The others' time begins when the first is back.
             self.summary.departed.clear();
+            self.summary.torn_until = None;
         }
         let ended =
             (sources.iter()).find(|&&it| writer.producers.iter().all(|one| one.address != it));
@@ -291,20 +309,54 @@ impl Costs<'_> {
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
             None => guarded(|| snapshot.topology()),
         };
-        let table = topology.and_then(|it| self.adopt(it, sources, doubted_until));
+        let table = topology.and_then(|it| self.adopt((it, provenance), sources, doubted_until));
         table.map(Some).map_err(Unread::Refused)
+    }
+
+    /// Finds who has exported the routes, and removes the stale ones that a producer has withdrawn.
+    fn trace(&self, snapshot: &mut Snapshot, writer: &Writer) -> Provenance {
+        let whole = (writer.producers.iter()).filter(|it| self.watch.trusted.contains(it));
+        let withdrawn =
+            (self.provenance.as_ref()).map_or(&self.summary.withdrawn, |it| &it.withdrawn);
+        let mut provenance = Provenance::of(snapshot, self.provenance.as_ref());
+        provenance.drop_withdrawn(snapshot, &whole.map(|it| it.address).collect(), withdrawn);
+        provenance
+    }
+
+    /// Returns whether the table seems to be on its way out, and has not been at rest for long.
+    fn review_torn(&mut self, found: &CostSummary) -> bool {
+        let last = std::mem::replace(&mut self.described_routers, found.described_routers);
+        let until = (self.summary.torn_until).filter(|_| found.described_routers >= last);
+        let until = until.unwrap_or((unix_time() + FEED_DOUBT_TIME).as_secs());
+        self.summary.torn_until = is_torn(&self.summary, found).then_some(until);
+        self.summary.torn_until > Some(unix_time().as_secs())
     }
 
     fn adopt(
         &mut self,
-        topology: Topology,
+        (topology, provenance): (Topology, Provenance),
         sources: BTreeSet<IpAddr>,
         doubted_until: Option<u64>,
     ) -> Result<CostTable, String> {
         let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))?;
         self.summary.root_doubted_until.take_if(|_| !is_disowned);
         let (table, found) = self.costs_in(&topology)?;
-        let awaits_departed = review_departed(&mut self.summary, &sources, &found, unix_time());
+        // A new writer does not know who had exported what.
+        let lacks_witness = || {
+            found.routers < self.summary.routers
+                && self.provenance.as_ref().is_none_or(|last| {
+                    provenance.lacks_witness(last, &topology.reached(&[found.roots[0].1]))
+                })
+        };
+        let few = if guarded(lacks_witness)? {
+            0
+        } else {
+            FEW_ROUTERS
+        };
+        let present = &sources | &provenance.originators;
+        let awaits_departed =
+            review_departed(&mut self.summary, &present, (&found, few), unix_time());
+        let is_leaving = self.review_torn(&found);
         if self.is_large_loss(&found) || is_disowned && self.summary.routers == 0 {
             // A link that is coming up is one-way too, but no loss begins with it.
             if is_disowned && doubted_until.is_none() {
@@ -328,6 +380,9 @@ impl Costs<'_> {
                 "routers have vanished together with the peer that told of them".to_owned(),
             );
         }
+        if is_leaving {
+            return Err("routers that are still reached have lost their Node NLRI".to_owned());
+        }
         if summary.frozen.take().is_some() || summary.routers == 0 {
             info!(
                 "IGP costs follow BGP-LS, which has {} routers",
@@ -336,10 +391,12 @@ impl Costs<'_> {
         }
         (summary.routers, summary.roots) = (found.routers, found.roots);
         (summary.known_routers, summary.sources) = (found.known_routers, sources);
-        summary.doubted_until = None;
+        summary.described_routers = found.described_routers;
+        provenance.note_in(summary);
+        (summary.doubted_until, summary.torn_until) = (None, None);
         summary.departed.clear();
         review_expected(summary, unix_time());
-        self.topology = Some(topology);
+        (self.topology, self.provenance) = (Some(topology), Some(provenance));
         Ok(table)
     }
 }
@@ -361,12 +418,28 @@ mod tests {
     fn each_departed_source_is_awaited_once_for_its_own_time() {
         let mut last = summary(&[1, 2, 3], 30);
         let mut waits = |found: CostSummary, at| {
-            review_departed(&mut last, &found.sources, &found, Duration::from_secs(at))
+            review_departed(
+                &mut last,
+                &found.sources,
+                (&found, FEW_ROUTERS),
+                Duration::from_secs(at),
+            )
         };
         assert!(waits(summary(&[1, 2], 26), 100));
         assert!(waits(summary(&[1], 22), 121) && waits(summary(&[1], 22), 145));
         assert!(!waits(summary(&[1, 2], 26), 145));
         assert!(!waits(summary(&[4], 30), 146));
+    }
+
+    #[test]
+    fn bug_1339_a_producer_with_a_single_router_is_awaited_briefly() {
+        let mut found = summary(&[1], 8);
+        found.expected = Some((summary(&[1, 2], 0).sources, 9));
+        let is_partial = |at| {
+            review_expected(&mut found, Duration::from_secs(at));
+            found.expected.is_some()
+        };
+        assert_eq!([100, 124, 125].map(is_partial), [true, true, false]);
     }
 
     #[test]

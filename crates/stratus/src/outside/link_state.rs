@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use bgp::{Family, Prefix, Reader};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Types of NLRI.
 pub(super) const NODE: u16 = 1;
@@ -51,6 +52,10 @@ pub(super) struct Node {
 }
 
 impl Node {
+    pub(super) fn hash(&self) -> u64 {
+        xxh3_64_with_seed(&self.igp_id, u64::from_be_bytes(self.instance))
+    }
+
     /// A pseudonode's id is that of its designated router, and a circuit or an interface.
     pub(super) fn is_router(&self) -> bool {
         !matches!(self.igp_id.len(), 7 | 8)
@@ -96,6 +101,8 @@ pub(super) enum Statement {
 
 pub(super) struct Record {
     pub(super) node: Node,
+    /// A hash of that node in one area or level. A producer that has any of its records there has them all.
+    pub(super) scope: u64,
     pub(super) says: Statement,
 }
 
@@ -150,7 +157,9 @@ impl Record {
             IPV6_PREFIX => prefix(Family::Ipv6, is_ospf, descriptors, attribute)?,
             _ => return None,
         };
-        Some(Record { node, says })
+        let seed = node.hash() ^ u64::from(protocol);
+        let scope = xxh3_64_with_seed(tlv(descriptors, LOCAL_NODE)?, seed);
+        Some(Record { node, scope, says })
     }
 
     /// Whether it takes paths away, as a withdrawal does.

@@ -2,11 +2,13 @@
 //!
 //! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
 //! has a `watch` on the BGP-LS routes, and takes a `snapshot` of them, in which `topology` finds shortest paths.
-//! Both say what the facts should be, and the difference goes to the log.
+//! `losses` tells what has left the IGP from what has only left the feed.
+//! `roas` and `costs` say what the facts should be, and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
 mod link_state;
+mod losses;
 mod notify;
 mod producers;
 mod questions;

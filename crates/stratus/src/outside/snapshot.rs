@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bgp::{AttrView, Key};
+use bgp::{AttrView, Attributes, Key};
 use futures_util::future::join_all;
 use guard::planted::{self, Site};
 use node::{Flushed, Worker};
@@ -29,9 +29,15 @@ const BYTES_PER_PIECE: usize = 1 << 20;
 const RECORDED_BYTES: usize = 4 << 20;
 const FLUSH_TIME: Duration = Duration::from_secs(10);
 
-struct Route {
-    source: IpAddr,
-    record: Option<Record>,
+pub(super) struct Route {
+    pub(super) source: IpAddr,
+    /// The router that has exported it, which may be behind a reflector.
+    pub(super) originator: IpAddr,
+    /// That is the peer itself.
+    pub(super) is_direct: bool,
+    /// It has LLGR_STALE.
+    pub(super) is_stale: bool,
+    pub(super) record: Option<Record>,
 }
 
 impl Route {
@@ -39,20 +45,25 @@ impl Route {
         let path = decided.decision().best()?;
         planted::spring(Site::Topology, path.attrs);
         let attrs = AttrView::new(path.attrs).ok()?;
+        let parsed = Attributes::parse(path.attrs).ok()?;
         Some(Route {
             source: path.source,
+            originator: parsed.originator_id.map_or(path.source, IpAddr::from),
+            // Import has added our own cluster id.
+            is_direct: parsed.cluster_list.len() == 1 && attrs.as_path_len() == 0,
+            is_stale: parsed.is_stale(),
             record: Record::read(key, attrs.link_state()),
         })
     }
 
     fn may_take_paths_away(&self) -> bool {
-        self.record.as_ref().is_none_or(Record::forbids_transit)
+        self.is_stale || self.record.as_ref().is_none_or(Record::forbids_transit)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Snapshot {
-    routes: BTreeMap<Box<[u8]>, Route>,
+    pub(super) routes: BTreeMap<Box<[u8]>, Route>,
     key_bytes: usize,
     is_flushing: bool,
     /// Some changes wait for the next read.
@@ -225,10 +236,14 @@ mod tests {
     fn route(from: u8, says: Statement) -> Option<Route> {
         let record = Some(Record {
             node: node(from),
+            scope: from.into(),
             says,
         });
         Some(Route {
             source: [10, 0, 0, 1].into(),
+            originator: [10, 0, 0, 1].into(),
+            is_direct: true,
+            is_stale: false,
             record,
         })
     }

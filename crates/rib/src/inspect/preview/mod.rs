@@ -160,7 +160,9 @@ impl Preview {
             )
         } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
-        } else if facts.igp_prefixes().is_none() && tracks_other_next_hops(old, new) {
+        } else if facts.cost_extent() != Some(crate::facts::Extent::Whole)
+            && tracks_other_next_hops(old, new)
+        {
             Some(
                 "no BGP-LS table has come yet, so it is not known which tracked next hops the IGP reaches",
             )

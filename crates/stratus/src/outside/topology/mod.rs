@@ -25,6 +25,8 @@ pub(super) struct Topology {
     indexes: BTreeMap<Node, NodeIndex>,
     /// By the node that reports it, and its other end.
     links: BTreeMap<(NodeIndex, NodeIndex), Link>,
+    /// Those that have a Node NLRI.
+    described: BTreeSet<NodeIndex>,
     overloaded: BTreeSet<NodeIndex>,
     router_ids: BTreeSet<(NodeIndex, IpAddr)>,
     prefixes: BTreeMap<Prefix, Vec<Advertiser>>,
@@ -51,6 +53,7 @@ impl Topology {
                 is_overloaded,
                 router_ids,
             } => {
+                self.described.insert(router);
                 self.overloaded.extend(is_overloaded.then_some(router));
                 (self.router_ids).extend(router_ids.iter().map(|&it| (router, it)));
             }
@@ -108,12 +111,19 @@ impl Topology {
                 .filter(|it| it.1.iter().any(|&it| it != NO_ROUTE)),
         );
         inherit_costs(&mut table.rows);
-        let reached = graph.node_indices().filter(|&it| is_reached(it));
-        summary.routers = reached
-            .filter(|it| self.nodes[it.index()].is_router())
-            .count() as u32;
+        let counts = |&it: &NodeIndex| is_reached(it) && self.nodes[it.index()].is_router();
+        summary.routers = graph.node_indices().filter(counts).count() as u32;
+        summary.described_routers = self.described.iter().copied().filter(counts).count() as u32;
         summary.known_routers = self.nodes.iter().filter(|it| it.is_router()).count() as u32;
         Ok((table, summary))
+    }
+
+    /// The hashes of the nodes that the root among these `routers` reaches.
+    pub(super) fn reached(&self, routers: &[IpAddr]) -> BTreeSet<u64> {
+        let graph = self.graph();
+        let distances = (self.own_root(&graph, routers)).map(|it| self.distances(&graph, it.1));
+        let all = self.nodes.iter().zip(distances.unwrap_or_default());
+        all.filter_map(|it| it.1.map(|_| it.0.hash())).collect()
     }
 
     fn graph(&self) -> DiGraph<(), u32> {

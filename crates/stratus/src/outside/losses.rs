@@ -1,0 +1,231 @@
+//! Whether a BGP-LS route has left the IGP, or has only left the feed.
+//!
+//! The evidence for the first is a *witness*: a producer that goes on, has the same node in the same area,
+//! and lacks the route. Only best paths are read, so two producers are known to share a node once one of
+//! its links has passed from one to the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use rib::facts::CostSummary;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::link_state::Statement;
+use super::snapshot::{Route, Snapshot};
+
+/// The log keeps so many for the next writer.
+const MOST_WITHDRAWN: usize = 4096;
+
+/// Who has exported one route.
+struct Told {
+    scope: u64,
+    /// The hashes of a link's two nodes.
+    ends: Option<[u64; 2]>,
+    originator: IpAddr,
+    former: Option<IpAddr>,
+}
+
+/// That of each route in one read, by the hash of its key.
+#[derive(Default)]
+pub(super) struct Provenance {
+    routes: BTreeMap<u64, Told>,
+    /// A scope, and two producers that have it, in both orders.
+    shared: BTreeSet<(u64, IpAddr, IpAddr)>,
+    /// Those of the routes that count.
+    pub(super) originators: BTreeSet<IpAddr>,
+    /// The stale routes that do not.
+    pub(super) withdrawn: BTreeSet<u64>,
+}
+
+impl Provenance {
+    pub(super) fn of(snapshot: &Snapshot, last: Option<&Provenance>) -> Provenance {
+        let mut new = Provenance::default();
+        for (key, route) in &snapshot.routes {
+            guard::progress();
+            let Some(record) = &route.record else {
+                continue;
+            };
+            let (hash, scope, originator) = (xxh3_64(key), record.scope, route.originator);
+            let former = (last.and_then(|it| it.routes.get(&hash))).and_then(|it| {
+                (it.originator != originator)
+                    .then_some(it.originator)
+                    .or(it.former)
+            });
+            let ends = match &record.says {
+                Statement::Link(remote, _) => Some([record.node.hash(), remote.hash()]),
+                _ => None,
+            };
+            if let Some(former) = ends.and(former) {
+                (new.shared).extend([(scope, originator, former), (scope, former, originator)]);
+            }
+            let told = Told {
+                scope,
+                ends,
+                originator,
+                former,
+            };
+            new.routes.insert(hash, told);
+        }
+        new
+    }
+
+    /// Whether one of `living` is known to have the node of that route.
+    fn has_witness(&self, told: &Told, living: &BTreeSet<IpAddr>) -> bool {
+        let least = (told.scope, told.originator, IpAddr::from([0; 4]));
+        let sharing = (self.shared.range(least..))
+            .take_while(|it| (it.0, it.1) == (told.scope, told.originator));
+        (sharing.map(|it| it.2).chain(told.former)).any(|it| living.contains(&it))
+    }
+
+    /// Removes the long-lived stale routes that one of the `whole` peers has withdrawn, or that were
+    /// `withdrawn` before. A reflector is no witness to that, as its own copy may only have gone stale.
+    pub(super) fn drop_withdrawn(
+        &mut self,
+        snapshot: &mut Snapshot,
+        whole: &BTreeSet<IpAddr>,
+        withdrawn: &BTreeSet<u64>,
+    ) {
+        let is_live = |it: &&Route| it.is_direct && !it.is_stale && whole.contains(&it.source);
+        let living = snapshot.routes.values().filter(is_live);
+        let living = BTreeSet::from_iter(living.map(|it| it.originator));
+        snapshot.routes.retain(|key, route| {
+            let hash = xxh3_64(key);
+            let is_refuted = |it| match living.contains(&route.originator) {
+                true => !route.is_direct,
+                false => self.has_witness(it, &living),
+            };
+            let is_withdrawn = route.is_stale
+                && (withdrawn.contains(&hash) || self.routes.get(&hash).is_some_and(is_refuted));
+            match is_withdrawn {
+                true => self.withdrawn.insert(hash),
+                false => self.originators.insert(route.originator),
+            };
+            !is_withdrawn
+        });
+    }
+
+    /// For the next writer.
+    pub(super) fn note_in(&self, summary: &mut CostSummary) {
+        summary.originators = self.originators.clone();
+        summary.withdrawn = self
+            .withdrawn
+            .iter()
+            .copied()
+            .take(MOST_WITHDRAWN)
+            .collect();
+    }
+
+    /// Whether a link out of the `reached` nodes has gone with its producer since the `last` read, and has no witness.
+    pub(super) fn lacks_witness(&self, last: &Provenance, reached: &BTreeSet<u64>) -> bool {
+        let living = &self.originators;
+        last.routes.iter().any(|(hash, it)| {
+            (it.ends).is_some_and(|[from, to]| reached.contains(&from) && !reached.contains(&to))
+                && !living.contains(&it.originator)
+                && !self.routes.contains_key(hash)
+                && !last.withdrawn.contains(hash)
+                && !self.has_witness(it, living)
+                && !last.has_witness(it, living)
+        })
+    }
+}
+
+/// Whether routers have lost their Node NLRI, and are still reached. No IGP does that, but a table that is
+/// being withdrawn does, unless it goes router by router.
+pub(super) fn is_torn(before: &CostSummary, found: &CostSummary) -> bool {
+    let undescribed = |it: &CostSummary| it.routers - it.described_routers;
+    found.described_routers < before.described_routers && undescribed(found) > undescribed(before)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::link_state::{Link, Node, Record};
+    use super::*;
+
+    /// Added to a producer's number: its routes come through a reflector, which has marked them as stale.
+    const STALE: u8 = 100;
+
+    fn address(number: u8) -> IpAddr {
+        [10, 0, 0, number].into()
+    }
+
+    fn node(number: u8) -> Node {
+        Node {
+            instance: [0; 8],
+            igp_id: [number; 6].into(),
+        }
+    }
+
+    /// Router 1 has a link to each of these, which that producer exports. Returns to which it counts.
+    fn read(links: &[(u8, u8)], last: Option<&Provenance>) -> (Provenance, Vec<u8>) {
+        let mut snapshot = Snapshot::default();
+        for &(to, producer) in links {
+            let route = Route {
+                source: address(producer),
+                originator: address(producer % STALE),
+                is_direct: producer < STALE,
+                is_stale: producer > STALE,
+                record: Some(Record {
+                    node: node(1),
+                    scope: 1,
+                    says: Statement::Link(node(to), Link::WithoutMetric),
+                }),
+            };
+            snapshot.routes.insert([to].into(), route);
+        }
+        let (mut new, whole) = (Provenance::of(&snapshot, last), snapshot.sources());
+        let withdrawn = last.map(|it| it.withdrawn.clone()).unwrap_or_default();
+        new.drop_withdrawn(&mut snapshot, &whole, &withdrawn);
+        (new, snapshot.routes.keys().map(|it| it[0]).collect())
+    }
+
+    fn counted(reads: &[&[(u8, u8)]]) -> Vec<u8> {
+        let step = |last: Option<(Provenance, _)>, links: &&[_]| {
+            Some(read(links, last.map(|it| it.0).as_ref()))
+        };
+        reads.iter().fold(None, step).unwrap().1
+    }
+
+    #[test]
+    fn bug_1114_a_stale_copy_does_not_bring_back_what_a_producer_has_withdrawn() {
+        let (of_7, of_8) = (&[(2, 7), (3, 7)][..], &[(2, 8), (3, 8)][..]);
+        let (replaced, all_stale) = (
+            &[(2, STALE + 8), (3, 7)][..],
+            &[(2, STALE + 8), (3, STALE + 8)][..],
+        );
+        assert_eq!(counted(&[of_7, replaced]), [3]);
+        assert_eq!(counted(&[of_8, replaced]), [3]);
+        assert_eq!(counted(&[&[(2, STALE + 7), (3, 7)]]), [3]);
+        assert_eq!(counted(&[of_7, replaced, all_stale]), [3]);
+        assert_eq!(counted(&[of_7, replaced, of_8]), [2, 3]);
+        // The producer has gone, or has never had that part.
+        assert_eq!(counted(&[of_7, all_stale]), [2, 3]);
+        assert_eq!(counted(&[&[(2, 8), (3, 7)], replaced]), [2, 3]);
+    }
+
+    #[test]
+    fn bug_1336_a_link_that_leaves_with_its_producer_needs_a_witness() {
+        let reached = [1, 3].map(|it| node(it).hash()).into();
+        let lacks_witness = |before: &[_]| {
+            let last = read(before, None).0;
+            read(&[(3, 7)], Some(&last))
+                .0
+                .lacks_witness(&last, &reached)
+        };
+        assert!(lacks_witness(&[(2, 8), (3, 7)]));
+        assert!(!lacks_witness(&[(2, 8), (3, 8)]) && !lacks_witness(&[(2, 7), (3, 7)]));
+    }
+
+    #[test]
+    fn bug_1110_routers_that_are_reached_do_not_lose_their_node_nlri() {
+        let summary = |(routers, described_routers)| CostSummary {
+            routers,
+            described_routers,
+            ..CostSummary::default()
+        };
+        let is_torn = |before, found| is_torn(&summary(before), &summary(found));
+        assert!(is_torn((10, 10), (9, 8)));
+        assert!(
+            !is_torn((10, 10), (9, 9)) && !is_torn((10, 10), (11, 10)) && !is_torn((10, 0), (9, 0))
+        );
+    }
+}
