@@ -7,6 +7,7 @@ from another origin AS. Four seconds after that, the client reads again, at 60 K
 Promises: G14 (a slow client "receives the newest state when it reads again"); B8.
 
 The routes are labelled (6PE). With FORM=unicast they are plain IPv6.
+With RESTARTS=1 each of five nodes in turn is killed and restarted while they are gone.
 CONTROL=1: they return from the same origin AS."""
 
 import os
@@ -15,9 +16,9 @@ import time
 
 from common import attribute, wait_for
 from families import CONTROL, LU6, V6, Router, offer, stack
-from speakers import both_versions, run_lab, say
+from speakers import both_versions, run_lab, say, settle
 
-ROUTES = 4000
+ROUTES, RESTARTS = 4000, os.environ.get("RESTARTS") == "1"
 FAMILY, HEAD = (V6, b"\x30") if os.environ.get("FORM") == "unicast" else (LU6, b"\x48" + stack(2))
 
 
@@ -40,6 +41,11 @@ def check(lab):
     time.sleep(2)
     feed.send(b"".join(feed.unreach(FAMILY, prefix(n)) for n in range(ROUTES)))
     time.sleep(0.5)
+    for node in range(lab.nodes) if RESTARTS else ():
+        lab.fault("kill", node)
+        lab.fault("restart", node)
+        time.sleep(2)
+        assert settle(lab)
     feed.send(table(feed, 2, 1000 if CONTROL else 10_000))
     time.sleep(4)
     client.rate, client.reads = 60_000, True
@@ -53,4 +59,4 @@ def check(lab):
     return [f"the client was sent {withdrawn} withdrawals of live routes, and lacks {lacking} after 30 s"] * bool(lacking)
 
 
-run_lab(check, both_versions(offer(FAMILY), rest="[memory]\nbudget_mib = 4096\n", hold=90), seconds=150)
+run_lab(check, both_versions(offer(FAMILY), rest="[memory]\nbudget_mib = 4096\n", hold=90), 5 if RESTARTS else 3, seconds=150)

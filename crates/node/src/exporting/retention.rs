@@ -82,12 +82,16 @@ impl Retention {
             return;
         }
         let (budget, base) = (&view.budget, transfer.base());
-        let most_bytes = budget.old_values_bytes(self.routes_bytes);
+        // The positions of withdrawn routes take only what live routes leave, so no peer is closed for them.
+        let left_bytes = (budget.routes_bytes / 8 * 7).saturating_sub(self.routes_bytes);
+        table.limit_former_positions((left_bytes / 2).min(budget.routes_bytes / 10));
+        let routes_bytes = self.routes_bytes + table.former_position_bytes();
+        let most_bytes = budget.old_values_bytes(routes_bytes);
         // Free memory is no reason to keep a table for each of a hundred stalled peers.
         let table_bytes = rib::HISTORY_BYTES + table.weight().bytes;
         let stalled_bytes = match self.is_degraded(view, now) {
             true => most_bytes.min(2 * table_bytes),
-            false => budget.stalled_bytes(self.routes_bytes).min(table_bytes),
+            false => budget.stalled_bytes(routes_bytes).min(table_bytes),
         };
         let is_short = table.history_bytes() > stalled_bytes + budget.history_bytes / 2;
         let old = (self.changes.front()).filter(|it| is_short && it.0 + STUCK_AFTER <= now);

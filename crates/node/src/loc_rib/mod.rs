@@ -337,7 +337,7 @@ impl Applying {
         let (table, mut stats) = (self.decisions.table.read(), Stats::default());
         (stats.prefixes, stats.tombstones) = (table.len() as u64, table.tombstones() as u64);
         stats.memory.history_bytes = table.history_bytes() as u64;
-        stats.memory.used_bytes = stats.memory.history_bytes;
+        stats.memory.used_bytes = stats.memory.history_bytes + table.former_position_bytes() as u64;
         stats
     }
 }

@@ -1,79 +1,34 @@
 //! Placing a route that appears where the route that it replaces lies.
 //!
 //! A slow peer is brought up to date position by position. It sees a replacement without a gap only if both routes have
-//! one home. So a route that returns gets its former home, and a MAC that of a sibling under another route
-//! distinguisher. The batch names the home, so only the shard's owner has to remember it.
-
-use std::hash::BuildHasher;
-
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
-use ids::SHARDS;
+//! one home. So a route gets that of a sibling under another route distinguisher, or else its own former home.
+//! A sibling comes first, because its prefix has never been without a route.
 
 use crate::{
+    LocRib,
     batch::PartWriter,
     family::TableFormat,
-    loc_rib::{Home, Table},
-    secret::SecretHash,
+    loc_rib::{Home, Searched, Table},
 };
 
-/// A shard remembers the homes of up to twice so many withdrawn routes, in 144 KiB. That is three full tables for all shards.
-const FORMER_HOMES: usize = 7168;
-/// It does so for so many calls of `cool`, or up to twice that: 10 minutes.
-pub(super) const FORMER_HOME_COOLS: u32 = 6000;
-
-/// The homes of lately withdrawn routes by a hash of their keys, in a newer generation and an older.
-type Generations = [HashMap<u32, Home, FixedState>; 2];
-
-fn age([newer, older]: &mut Generations) {
-    *older = std::mem::take(newer);
-}
-
-pub(super) struct Homes {
-    by_shard: Vec<Generations>,
-    cools: u32,
-}
-
-impl Default for Homes {
-    fn default() -> Homes {
-        Homes {
-            by_shard: vec![Generations::default(); SHARDS],
-            cools: 0,
+/// Chooses the homes of a batch's new routes.
+pub(super) fn place<F: TableFormat>(batch: &mut PartWriter<F>, table: &Table<F>, loc_rib: &LocRib) {
+    let mut searched = Searched::default();
+    batch.set_homes(|change, decision| {
+        let key = &change.key;
+        let former = (table.home(key)).or_else(|| loc_rib.former_home::<F>(change.shard, key));
+        if !F::family(key).is_constrained() {
+            return former;
         }
-    }
-}
-
-impl Homes {
-    /// Chooses the homes of a batch's new routes, and remembers those of its withdrawals.
-    pub(super) fn place<F: TableFormat>(&mut self, batch: &mut PartWriter<F>, table: &Table<F>) {
-        let name = |key: &F::Key| SecretHash.hash_one((F::family(key), key)) as u32;
-        for change in batch.withdrawals() {
-            let homes = &mut self.by_shard[change.shard.index()];
-            if homes[0].len() == FORMER_HOMES {
-                age(homes);
-            }
-            homes[0].extend(table.home(&change.key).map(|it| (name(&change.key), it)));
+        if F::is_unique_without_rd(key) {
+            return table.home_of_macs(key, decision).or(former);
         }
-        batch.set_homes(|change, decision| {
-            let (key, homes) = (&change.key, &self.by_shard[change.shard.index()]);
-            let former = || homes.iter().find_map(|it| it.get(&name(key)).copied());
-            // The table also knows what an earlier owner has withdrawn, while a peer of this node holds it.
-            (table.home_of_siblings(key, decision))
-                .or_else(|| table.home(key))
-                .or_else(former)
-        });
-    }
-
-    /// Gives the memory of old withdrawals back.
-    pub(super) fn cool(&mut self) {
-        self.cools = (self.cools + 1) % FORMER_HOME_COOLS;
-        if self.cools == 0 {
-            self.by_shard.iter_mut().for_each(age);
-        }
-    }
-
-    pub(super) fn bytes(&self) -> usize {
-        let all = self.by_shard.iter().flatten();
-        all.map(HashMap::allocation_size).sum()
-    }
+        // VPNs may use the same addresses, so only a route with the same lowest target counts as a sibling.
+        let usual = Home::of(F::family(key), decision);
+        let [with_all_targets, with_lowest] = table.displaced_siblings(key, decision, former);
+        with_all_targets.or_else(|| {
+            let other = former.or(with_lowest).filter(|&it| it != usual)?;
+            (!table.has_sibling_in(usual, key, &mut searched)).then_some(other)
+        })
+    });
 }

@@ -16,7 +16,7 @@ impl Shards {
             .iter()
             .sum();
         // Payloads are not counted here, but their peers are charged for them.
-        let bytes = tables + self.homes.bytes() + self.store.all_paths * size_of::<Candidate<()>>();
+        let bytes = tables + self.store.all_paths * size_of::<Candidate<()>>();
         self.store.sets().weight() + Weight::ordinary(bytes)
     }
 

@@ -3,7 +3,7 @@
 use bgp::{Key, Opaque, Route, with_format};
 
 use super::*;
-use crate::{Pins, Span, family::typed, select::homes::FORMER_HOME_COOLS};
+use crate::{Pins, Span, family::typed};
 
 /// Export sends the changes of one place together, the announcements first.
 fn place(owner: &Owner, key: &Key) -> Span {
@@ -49,15 +49,35 @@ fn send_table(owner: &mut Owner, origin: Option<fn(u32) -> u32>) -> Vec<Span> {
 
 /// Bug 903.
 #[test]
-fn routes_that_return_from_other_origins_keep_their_positions_for_a_while() {
+fn routes_that_return_from_other_origins_keep_their_positions() {
     let mut owner = Owner::new();
     let before = send_table(&mut owner, Some(|n| 1 + n / 3));
     send_table(&mut owner, None);
     assert_eq!((owner.table.len(), owner.table.tombstones()), (0, 0));
     assert!(send_table(&mut owner, Some(|n| 1000 + n % 100)) == before);
     send_table(&mut owner, None);
-    (0..2 * FORMER_HOME_COOLS).for_each(|_| owner.shards.cool());
-    assert_eq!(owner.shards.homes.bytes(), 0);
+    owner.table.limit_former_positions(0);
+    assert_eq!(owner.table.former_position_bytes(), 0);
+}
+
+/// Bug 903. The new owner has restarted since the withdrawals, which were 20 minutes ago.
+#[test]
+fn so_they_do_under_a_new_owner() {
+    let (mut owner, mut next) = (Owner::new(), Owner::new());
+    let before = send_table(&mut owner, Some(|n| 1 + n / 3));
+    send_table(&mut owner, None);
+    next.table = LocRib::skipping_to(owner.table.applied());
+    for shard in ShardId::all() {
+        assert!(
+            (next
+                .table
+                .merge_shard(shard, &owner.table.write_shard(shard)))
+            .unwrap()
+        );
+    }
+    next.table.mark_complete();
+    (0..12_000).for_each(|_| next.shards.cool());
+    assert!(send_table(&mut next, Some(|n| 1000 + n % 100)) == before);
 }
 
 /// Has a PE announce a route with these targets. Returns its place.
@@ -98,4 +118,40 @@ fn a_mac_of_many_tenants_has_one_place_in_each() {
         }))
     });
     assert_eq!(old, new);
+}
+
+fn vpn_route(pe: u8) -> String {
+    format!("65000:{pe}:10.0.0.0/24")
+}
+
+fn withdraw(owner: &mut Owner, pe: u8) {
+    let key = vpn_route(pe).parse::<Key>().unwrap();
+    let mut routes = RouteWriter::default();
+    routes.withdraw(Route::<Opaque>::named(typed::<Opaque>(&key), 0).to_wire(&mut Vec::new()));
+    let session = source(Role::Client, pe).session;
+    (owner.shards.apply(session, &routes.take(), |_| true)).unwrap();
+    settle(owner);
+}
+
+/// Bug 913.
+#[test]
+fn a_vpn_prefix_lies_beside_a_route_that_has_come_to_have_its_lowest_target() {
+    let mut owner = Owner::new();
+    announce(&mut owner, 1, &vpn_route(1), &[5000]);
+    let old = announce(&mut owner, 1, &vpn_route(1), &[1000]);
+    assert_eq!(announce(&mut owner, 2, &vpn_route(2), &[1000]), old);
+    assert_eq!(announce(&mut owner, 3, &vpn_route(3), &[1000, 9003]), old);
+    assert_ne!(announce(&mut owner, 4, &vpn_route(4), &[999, 1000]), old);
+}
+
+/// Bug 1410.
+#[test]
+fn a_vpn_prefix_returns_to_its_former_place_only_if_it_has_no_sibling() {
+    let mut owner = Owner::new();
+    let former = announce(&mut owner, 1, &vpn_route(1), &[5000]);
+    withdraw(&mut owner, 1);
+    assert_eq!(announce(&mut owner, 1, &vpn_route(1), &[1000]), former);
+    withdraw(&mut owner, 1);
+    let sibling = announce(&mut owner, 2, &vpn_route(2), &[1000]);
+    assert_eq!(announce(&mut owner, 1, &vpn_route(1), &[1000]), sibling);
 }
