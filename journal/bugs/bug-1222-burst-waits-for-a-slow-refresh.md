@@ -11,6 +11,8 @@ Stale views count as the oldest backlog whatever their index, so the refresh sti
 
 **Wrong guess.** The first version sent announcements in such steps too. The refresh then sent them again, and the export search failed with "a repeat".
 
-**Left.** Announcements that are scattered over all pages so come no sooner than the refresh, and neither do the withdrawals in those pages.
+Since the fix of [bug 1300](bug-1300-new-routes-wait-for-a-slow-table.md), a burst from up to 128 origins overtakes by its homes instead of by whole pages.
+
+**Left.** Announcements that are scattered more widely come no sooner than the refresh, and neither do the withdrawals in their pages. The reason is that of bug 1300. `a_scattered_burst_overtakes_a_slow_refresh` is expected to fail.
 
 **Test.** `a_burst_does_not_wait_for_its_turn_in_a_slow_refresh`, and `burst_waits_for_a_slow_refresh.py`.

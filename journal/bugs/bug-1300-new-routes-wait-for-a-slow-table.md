@@ -1,11 +1,17 @@
 # Bug 1300: a burst of new routes waits for its turn in a slow first table
 
-**Open, and no fix has been tried.** **Found** by a developer, beside [bug 1222](bug-1222-burst-waits-for-a-slow-refresh.md).
+**Mended for bursts from up to 128 origins.** **Found** by a developer, beside [bug 1222](bug-1222-burst-waits-for-a-slow-refresh.md).
 
 **Seen.** 600 prefixes from 50 origins appeared in the 20th second of a first table that was read at 60 KB/s. The client lacked 360 of them 30 s later. With 50 prefixes it lacked none.
 
-**Cause (read).** The table remembers no places of a burst of over 512 changes ([bug 902](bug-902-changes-wait-for-a-slow-table.md)). In the unsent part, nothing else tells a new route from an old one.
+**Cause.** The table remembered no places of a burst of over 512 changes ([bug 902](bug-902-changes-wait-for-a-slow-table.md)). In the unsent part, nothing else tells a new route from an old one.
 
-**Lead.** Remember a burst by its homes, as returned routes are. A burst that is scattered over more homes than a peer may have ranges would still wait.
+**Fix.** A burst of up to 8,192 changes is remembered by its homes for a minute, and those overtake a slow first table or refresh (`loc_rib/recent.rs`, `export/overtaking.rs`).
+A home counts only if an eighth of its routes have changed, or the table itself would overtake single changes. Bursts take no more than half of a peer's ranges.
 
-**Test.** `new_routes_wait_for_a_slow_table.py`.
+**Cost.** 3 KiB for each table, and one look at the rows of the pages that a burst has changed. A slow peer shares those steps with no other. That was not timed.
+
+**Left.** A burst that is scattered over more than 128 homes, or thinly over large ones, still waits. A peer has at most 512 ranges, so no choice of ranges can send over 256 scattered routes ahead.
+A view would need a second index, for "all that has changed since".
+
+**Test.** `a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table`, and `new_routes_wait_for_a_slow_table.py`. `a_scattered_burst_overtakes_a_slow_first_table` is expected to fail.

@@ -1,6 +1,6 @@
 //! The routes that are sent ahead of a peer's backlog, wherever they lie. Each splits its range.
 //!
-//! Those are the few changes of a calm table, the routes that the peer has lost because they moved, and the
+//! Those are the few changes of a calm table, its bursts in a few homes, the routes that the peer has lost because they moved, and the
 //! ranges that keep its next filter of route targets waiting.
 
 use ids::LogIndex;
@@ -72,6 +72,25 @@ impl Pull<'_> {
             if view.index < index && is_overtaken(view) {
                 self.advance_all(lane, place);
             }
+        }
+    }
+
+    /// Sends the homes of the latest bursts that a slow first table or refresh has yet to reach.
+    pub(super) fn overtake_with_bursts(&mut self, lane: &mut Lane<'_>, had_bytes: usize) {
+        let source = lane.source;
+        for burst in &source.recent().bursts {
+            let (ranges, span) = (&lane.holds.ranges, burst.home.span());
+            let is_unsent = |it: View| (it.is_empty() || it.is_stale) && it.index < burst.index;
+            // Single changes keep half of the ranges. Those that they have taken inside a home are joined again.
+            let has_ranges =
+                ranges.len() < self.limits.most_ranges / 2 || ranges.within(span).count() > 2;
+            if !has_ranges || !ranges.within(span).any(|it| is_unsent(it.1)) {
+                continue;
+            }
+            if !self.steps.has_work_to_spare() || !self.has_room_for_small_changes(had_bytes) {
+                return;
+            }
+            self.advance_all(lane, span);
         }
     }
 

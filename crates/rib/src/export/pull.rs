@@ -232,6 +232,9 @@ impl Pull<'_> {
                 self.advance(lane, &past, Span::ALL);
             }
             self.overtake(lane, [oldest, newest], had_bytes);
+            if self.pace.is_slow {
+                self.overtake_with_bursts(lane, had_bytes);
+            }
         }
         if is_hastened {
             self.pace.step_bytes = self.pace.step_bytes.min(HASTENED_STEP_BYTES);

@@ -4,14 +4,20 @@
 
 use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
 use ids::LogIndex;
 
 use super::table::Table;
 use crate::{
     family::TableFormat,
-    limits::{CALM_CHANGES, RETURNED_SPANS, TRICKLE_CHANGES},
+    limits::{BURST_HOMES, CALM_CHANGES, NEAR_CHANGES, RETURNED_SPANS, TRICKLE_CHANGES},
     position::{Home, Span},
 };
+
+/// A burst's home is remembered if at least one in so many of its routes has changed.
+const ROWS_PER_CHANGE: usize = 8;
+/// It is forgotten after so many calls of `keep`, which is a minute. Later tables need not be split for it.
+const BURST_KEEPS: u64 = 300;
 
 /// By rising index.
 pub(crate) type Places = VecDeque<(LogIndex, Span)>;
@@ -22,10 +28,21 @@ pub(crate) struct Recent {
     pub(crate) trickle: Places,
     /// No change after this index is missing there.
     complete_from: LogIndex,
+    /// The homes in which the latest bursts lay, the oldest first.
+    pub(crate) bursts: ArrayVec<Burst, BURST_HOMES>,
+    keeps: u64,
     /// The new positions of the latest routes that returned under another home.
     pub(crate) returned: Places,
     /// Those of this index were too many to overtake anything.
     crowded_at: LogIndex,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Burst {
+    pub(crate) home: Home,
+    /// That of its last change there.
+    pub(crate) index: LogIndex,
+    noted_at: u64,
 }
 
 impl Recent {
@@ -80,11 +97,19 @@ impl<F: TableFormat> Table<F> {
 
     /// Notes the changes up to an index, before the undo logs may forget them.
     pub(super) fn note_trickle(&mut self, until: LogIndex) {
+        let Recent { bursts, keeps, .. } = &mut self.recent;
+        *keeps += 1;
+        bursts.retain(|it| it.noted_at + BURST_KEEPS > *keeps);
         let after = self.whole_from();
         let counts = self.changes_since(after).zip(self.changes_since(until));
         match counts.map_or(0, |(all, later)| all - later) {
             0 => return,
-            count if count > TRICKLE_CHANGES => return self.recent.complete_from = until,
+            count if count > TRICKLE_CHANGES => {
+                if count <= NEAR_CHANGES {
+                    self.note_burst(after, until);
+                }
+                return self.recent.complete_from = until;
+            }
             _ => {}
         }
         let mut places = Vec::new();
@@ -102,5 +127,37 @@ impl<F: TableFormat> Table<F> {
         trickle.extend(places);
         let dropped = trickle.drain(..trickle.len().saturating_sub(CALM_CHANGES));
         *complete_from = dropped.fold(*complete_from, |last, it| last.max(it.0));
+    }
+
+    /// Notes the homes of a burst, unless it is scattered over so many that each would split a peer's range in vain.
+    fn note_burst(&mut self, after: LogIndex, until: LogIndex) {
+        let changed = || self.pages(Span::ALL).filter(|it| it.changed > after);
+        // In order, each with its last change, and how many more rows it may have.
+        let mut homes = ArrayVec::<(Home, LogIndex, isize), BURST_HOMES>::new();
+        for page in changed() {
+            for entry in page.since(after).iter().take_while(|it| it.index <= until) {
+                let home = page.rows[entry.row as usize].home;
+                let at = homes.partition_point(|it| it.0 < home);
+                let is_new = homes.get(at).is_none_or(|it| it.0 != home);
+                if is_new && homes.try_insert(at, (home, entry.index, 0)).is_err() {
+                    return;
+                }
+                let (_, index, rows) = &mut homes[at];
+                (*index, *rows) = (entry.index.max(*index), *rows + ROWS_PER_CHANGE as isize);
+            }
+        }
+        for run in changed().flat_map(|it| it.rows.chunk_by(|a, b| a.home == b.home)) {
+            if let Ok(at) = homes.binary_search_by_key(&run[0].home, |it| it.0) {
+                homes[at].2 -= run.len() as isize;
+            }
+        }
+        homes.retain(|it| it.2 >= 0);
+        let Recent { bursts, keeps, .. } = &mut self.recent;
+        bursts.drain(..homes.len().saturating_sub(bursts.remaining_capacity()));
+        bursts.extend(homes.into_iter().map(|(home, index, _)| Burst {
+            home,
+            index,
+            noted_at: *keeps,
+        }));
     }
 }

@@ -338,3 +338,40 @@ fn small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_table() {
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
     assert!(!peer.holds.has_first_table());
 }
+
+/// Whether 20 routes from so many origins overtake a slow first table or refresh.
+fn burst_overtakes(origins: u32, is_refresh: bool) -> bool {
+    let (mut bench, mut peer) = (Bench::loaded(4000), Peer::new(1));
+    if is_refresh {
+        bench.drain(&mut peer);
+        peer.holds.request_refresh(Family::Ipv4);
+    }
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    bench.tidy(&[&peer]);
+    bench.decide((4000..4020).map(|n| (prefix(n), path(SOURCE, 5000 + n % origins, 1))));
+    bench.tidy(&[&peer]);
+    (0..2).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    let has_all = (4000..4020).all(|n| peer.med(prefix(n)) == Some(1));
+    bench.drain(&mut peer);
+    has_all
+}
+
+/// Bugs 1222 and 1300.
+#[test]
+fn a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table() {
+    assert_eq!([false, true].map(|it| burst_overtakes(5, it)), [true; 2]);
+}
+
+/// A known issue: see journal/bugs/bug-1300-new-routes-wait-for-a-slow-table.md.
+#[test]
+#[should_panic = "bug 1300"]
+fn a_scattered_burst_overtakes_a_slow_first_table() {
+    assert!(burst_overtakes(20, false), "bug 1300");
+}
+
+/// A known issue: see journal/bugs/bug-1222-burst-waits-for-a-slow-refresh.md.
+#[test]
+#[should_panic = "bug 1222"]
+fn a_scattered_burst_overtakes_a_slow_refresh() {
+    assert!(burst_overtakes(20, true), "bug 1222");
+}
