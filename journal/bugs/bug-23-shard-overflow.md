@@ -19,6 +19,9 @@ table and expected it to give up. One now expects it to serve on, and the other 
 
 **A second reader** read the last resort for nodes that differ in their tombstones, and found that all leave out the same routes. A route that is left out so stays missing until it changes. The case was not run again.
 
+**The last resort is gone.** It went with the table of 0.1.0. The paged Loc-RIB of 0.2.0 has no limit for a shard, and no path on which it leaves a route out. Memory is bounded by closing the peers responsible.
+`a_shard_takes_more_than_16_million_routes` in `rib/tests/huge_shard.rs` finds each of 17,039,360 routes in one shard. It is run by hand, as it takes a gigabyte.
+
 ## Long steps in a crowded shard
 
 **How it showed.** The case passed three times, and then failed once on a busy machine: a node was taken out because its worker was stuck for 1.2 s,

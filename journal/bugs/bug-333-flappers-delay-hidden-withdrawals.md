@@ -22,3 +22,6 @@ For the same reason a prefix that keeps changing switches to its backup one barr
 
 **Why it is a limit.** The 30 ms were the manual's, and are no part of P2 itself. They cannot hold: a withdrawal needs the word of every node that may have acknowledged a better path, and between sites one round trip takes about that long. The manual now counts barriers,
 and the test that expected 30 ms beside a flapper to fail went with that sentence. That flappers lengthen the wait is not shown to be unavoidable. A snapshot, in which every node delays its ACKs until all have marked their feeds, would bound it, but brings leases and resets into the proof to cure only lateness.
+
+**Closing.** I see no attempt beyond those above. Reports by shard are undone by one flapped prefix in each, and the snapshot pauses every peer's ACKs for each withdrawal that waits.
+`a_flapper_puts_no_report_off_at_all` shows the delay again, and is expected to fail.

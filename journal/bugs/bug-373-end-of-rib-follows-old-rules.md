@@ -31,6 +31,18 @@ With `ROUTES=15000`, where 6 MB are lacking, no client had End-of-RIB after 180 
 **Test.** The case, which `make test` runs. `rules_that_let_more_through_than_a_peer_reads_keep_no_marker_away_if_the_rest_fits_its_share` checks that the table is whole at such a marker.
 It does not guard the fix, as its peer gets a marker with short offers too.
 
+## Why a union of rules is not enough
+
+The last row above was worked through, and not built. Let a range be at index *i* under rules A, and let rules B reveal other routes. One view with the rules "A or B" could be reached in two ways:
+
+| the view's index | what goes wrong |
+| --- | --- |
+| stays *i* | B's routes are sent as they were before B's command began. That breaks the floor in [the architecture](../../docs/architecture.md#configuration-changes). |
+| moves to the present | A route that only A allows, and that has changed since *i*, must be announced after B has hidden it, or be withdrawn and so be lacking again. In the case, most routes change within ten seconds. |
+
+So the peer would have to hold A's routes as of *i* and B's as of the present: one more index in each range for every change of rules, each with its old values pinned.
+Steps, their cache, shedding and the transfer of old values all rest on one index. I did not try that, as its only gain is an earlier End-of-RIB while the operator's changes have yet to end. It is not shown to be impossible.
+
 ## In the export of 0.1.0
 
 **Who found it.** A tester of the fix of [bug 341](bug-341-changes-starve-a-slow-client.md), which caused it.

@@ -17,3 +17,5 @@ No session ended in those runs, and no route was wrong. On a starved machine bot
 **The test.** The case `repeats_under_attack` is expected to fail. The audit is unchanged, so `make audit` can fail for this.
 
 **The cost.** None.
+
+**Run again** after the fixes that followed 0.2.0: two whole runs of the attack on four busy cores had no repeat, and a third was cut short. Both failed for lateness, which is bug 497.

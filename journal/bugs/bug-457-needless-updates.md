@@ -10,3 +10,15 @@ their withdrawals (458). After A, B, A a slow client was sent A again, 11 millio
 **Test.** `own_routes_withdrawn.py` and `slow_client_repeats.py`. The lab and the simulator now fail on every repeat and every needless withdrawal, in each scenario and seed, so 460 cannot come back unseen.
 
 **Left.** A client that stalls past the memory budget can be sent either. The load of 457 was not run again at its full size.
+
+**Why no fix is possible within a budget.** To send no needless withdrawal, a node must know for each route whether the client holds it, and to send no repeat, in which form.
+Clients that stalled at different moments hold unrelated states, so that knowledge grows with clients times routes, and any budget can be exceeded. One of four things must then give way:
+
+| give up | why not |
+| --- | --- |
+| the budget | P6. |
+| input, until the client reads | A slow client would delay all others. |
+| the client's session | It would be sent the whole table again, and lose its routes meanwhile. |
+| exactness | This is the choice. The client's table ends up right. |
+
+A digest for each old value and update group would put that moment off, most of all for long attributes, but not remove it. It was not tried. `stall_past_the_budget_repeats_routes.py` is expected to fail.

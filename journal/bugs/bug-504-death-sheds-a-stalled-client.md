@@ -15,4 +15,8 @@ with the kill, and none in both without. With a seventh fewer old values, the ki
 
 If the inherited routes need that share too, old values still give way, as the budget comes first (P6).
 
-**Test.** `death_sheds_a_stalled_client.py`.
+That remains open. In `inherited_routes_shed_stalled_clients.py` a survivor inherits 36,000 routes, and two of its ten stalled clients got 10,800 needless withdrawals. Without the kill they got none (one run each).
+The survivor cannot hold both within its budget. It could refuse the copy, which leaves a session with two until the clients read on, or keep room for any node's routes free, which sheds the same values sooner (the first row above).
+So this is [bug 457](bug-457-needless-updates.md) reached by another way, and I see no other attempt.
+
+**Test.** `death_sheds_a_stalled_client.py`. The case above is expected to fail.

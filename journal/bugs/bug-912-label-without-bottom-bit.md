@@ -19,3 +19,23 @@ A hand-over now reads its routes with the capability, as it already wrote them.
 **The wrong guess** was to follow RFC 8277 unless one label left a martian prefix ([the patch](../../experiments/one-label-first.patch)). The case passed, but real routers' stacks were misread ([bug 1192](bug-1192-birds-stack-makes-a-phantom.md)). No real router is known to omit the bit.
 
 A second reader agreed that no rule can tell the two readings apart. A setting for a group that follows RFC 8277 strictly could, so the bug stays open.
+
+## What real routers do
+
+Each was asked to send labelled routes, and was then sent the case's bytes, `38 000640 0a000101`.
+
+| router | Multiple Labels in its OPEN | sets the bit on one label | sends 0.0.0.0/0 with two labels as | reads the case's bytes as |
+| --- | --- | --- | --- | --- |
+| BIRD 2.0.12 | no | yes | `30 000640 03e811` | 1.0.0.0/8, labels 100 and 40960 |
+| GoBGP 3.10 | no | yes | the same | the same |
+| FRR 8.4 | no | yes | not tried | 1.0.0.0/8, "label stack 2 deep" |
+
+So all three read these bytes as Stratus does, and two send NLRI that are just as ambiguous. They follow RFC 3107. A sender that omits the bit breaks both that and RFC 8277, which says that it must be set.
+
+| default | 10.0.1.1/32 without the bit | BIRD's and GoBGP's stacks |
+| --- | --- | --- |
+| a stack, as now | another prefix | right |
+| one label, unless the capability was exchanged | right | another prefix (bug 1192) |
+| treat-as-withdraw | lost | lost: IPv4 up to /8, and IPv6 up to /104, all of which 0.2.0 accepts |
+
+The bytes and the OPENs are the same, so every default is wrong for one of the two senders. The present one is wrong only for a sender that no tested router understands.

@@ -11,4 +11,13 @@ Open. Its fix was undone.
 **The fix that was tried** cleared the bits ([the patch](../../experiments/clear-spare-bits.patch)), and the case passed. It caused bugs [1194](bug-1194-rule-with-an-offset.md) and [1195](bug-1195-upgrade-withdraws-a-respelt-route.md).
 Those hurt peers that spell a route in one way, while this bug needs a peer that spells it in two.
 
-**What may work.** Leave prefixes with an offset alone, and let a hand-over take two spellings for one route.
+**Other ways,** worked through and not built:
+
+| way | what it breaks |
+| --- | --- |
+| Clear the bits, except after an offset, and except on sessions that came from 0.2.0 | After a hand-over back, 0.2.0 holds the cleared route, and the peer's own withdrawal misses it. |
+| Keep the bits in the payload | The releases name the route differently, which is bug 1195 again. An IPv6 address does not fit there either. |
+| Let a withdrawal remove all spellings | A reflector that goes by bytes, such as 0.2.0, may hold two spellings from two PEs. It withdraws one, and the other is lost. |
+| The same, only if the exact spelling is absent | A new owner or copy applies input twice, and the second time removes the other spelling. It also could not name that one to the shards again. |
+
+Each trades a route that stays for a route that is lost or stays, at a peer that does nothing odd. GoBGP 3.10 clears these bits itself in both families, even if the operator types them. No router is known to send two spellings.

@@ -536,3 +536,11 @@ fn a_flapper_puts_no_report_off_for_long() {
     assert!(longest_wait_beside(false) <= Duration::from_millis(30));
     assert!(longest_wait_beside(true) <= Duration::from_millis(60));
 }
+
+/// A known issue: see journal/bugs/bug-333-flappers-delay-hidden-withdrawals.md.
+#[test]
+#[should_panic = "bug 333"]
+fn a_flapper_puts_no_report_off_at_all() {
+    let [alone, beside] = [false, true].map(longest_wait_beside);
+    assert!(beside <= alone.max(Duration::from_millis(30)), "bug 333");
+}

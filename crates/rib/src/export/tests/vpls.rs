@@ -216,3 +216,21 @@ fn bug_524_a_peer_that_needs_a_forgotten_block_is_closed_and_no_other() {
         assert_eq!(sent(&mut bench, &mut other), [due]);
     }
 }
+
+/// A known issue: see journal/bugs/bug-524-vpls-withdrawal-lacks-its-block.md.
+#[test]
+#[should_panic = "bug 524"]
+fn a_peer_that_matches_whole_blocks_keeps_no_replaced_one_without_the_setting() {
+    let (mut bench, mut peer, mut held) = (Bench::loaded(0), vpls_peer(1), Vec::new());
+    for block in [FIRST, SECOND] {
+        announce(&mut bench, SOURCE, &block);
+        for message in sent(&mut bench, &mut peer) {
+            match message {
+                Sent::Announce(block) => held.push(block),
+                Sent::Withdraw(block) => held.retain(|it| *it != block),
+                Sent::Cease => panic!("a Cease"),
+            }
+        }
+    }
+    assert_eq!(held, [SECOND], "bug 524");
+}
