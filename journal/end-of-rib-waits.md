@@ -38,9 +38,11 @@ In the first, P3 wants the routes gone by 30 s, since one reflector that never r
 | candidate | verdict |
 | --- | --- |
 | The client's Restart State or Forwarding State | No. FRR sets the first although it has kept routes, and a router that has booted may clear both, as does one that was only cut off. Neither says anything of the source. |
-| The source's host answers a ping or a SYN | Not built. It is silent in both runs above, and a host that answers may never run BGP again. |
+| The client has LLGR, or has sent its own End-of-RIB | No. That says that it may have kept routes, which is just when the long wait breaks P3. Its End-of-RIB is used for something else: it then defers nothing, whatever its Restart State. |
+| The source's host answers a ping | No. A host that answers may never run BGP again. |
 | A silent peer's kernel acknowledged our KEEPALIVEs | Used: that peer was not cut off. It does not help with a loss of power. |
 | Wait `deferral_time` for all | Broke P3 (bug 1153), also for third peers' withdrawals that the client had missed. |
-| **The source has a session again** | Chosen. While its table grows, that is awaited for `deferral_time`. Any other source gets 24 s, in which we dial it four times or more. |
+| The source has a session again | Missed BIRD, which takes none for 60 s after its hold timer has expired (bug 1345). |
+| **The source is not idle** | Chosen. It is awaited for 24 s after it has last opened or accepted a TCP connection, or added to its table, and for `deferral_time` at most. We dial it four times or more in 24 s. A late source that we do not dial, or cannot reach, still looks dead. |
 
 A source with graceful restart needs none of this, as we keep its routes and send them again. A restart of the whole cluster keeps `deferral_time`, as one reflector would defer too (RFC 4724 section 4.1).

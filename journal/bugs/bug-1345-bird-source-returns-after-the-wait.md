@@ -6,8 +6,10 @@
 
 **The cause.** The fix of bug 1153 waits only 24 s for a source without a session.
 
-**The fix.** None. P3 wants those routes gone after 30 s ([the design](../end-of-rib-waits.md#a-dead-source-and-a-late-one)). Here the source's host is in reach, so its answer to our SYN could extend the wait. That was not tried: it would break P3 for a host whose BGP stays down, and we dial neither ranges nor passive peers.
+**The fix.** In part. The 24 s count from the source's last sign of life, up to `deferral_time`. BIRD accepts our TCP connection every few seconds and closes it, which is such a sign ([the design](../end-of-rib-waits.md#a-dead-source-and-a-late-one)).
 
-**The test.** The case `bird_source_returns_after_the_wait`, which is expected to fail.
+**What is left.** We dial neither ranges nor passive peers. Such a source sends us nothing during its error wait, just as a dead one does, whose routes P3 wants gone in 30 s. The same goes for a speaker that does not listen meanwhile.
 
-**The cost.** None.
+**The test.** `a_source_is_awaited_while_it_takes_connections_but_only_for_the_deferral_time`, and the case `bird_source_returns_after_the_wait`. With `RANGE=1` that is expected to fail.
+
+**The cost.** If a source of the same outage takes connections but never a session, the client keeps its stale routes for `deferral_time`, as after a restart of the cluster.

@@ -6,8 +6,8 @@
 
 **The cause.** A close counts as silence if nothing shows that the peer has heard us (bug 928), and a source with a session had the long limit.
 
-**The fix.** Only a source whose table is still growing has the long limit.
+**The fix.** A source is awaited for 24 s after its table has last grown. At first those counted from the client's return, so that a pause of 5 s late in a table ended the wait.
 
-**The test.** The case `idle_closes_pass_for_an_outage`.
+**The test.** The case `idle_closes_pass_for_an_outage`, and `a_source_that_pauses_late_in_its_table_is_awaited_as_long_as_one_that_pauses_early`.
 
-**The cost.** Such closes still delay End-of-RIB by up to 24 s. A source that pauses its table for 5 s after that time is no longer awaited.
+**The cost.** Such closes still delay End-of-RIB by up to 24 s, which is within P3.

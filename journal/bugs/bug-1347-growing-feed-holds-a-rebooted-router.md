@@ -10,4 +10,4 @@
 
 **The test.** The case `growing_feed_holds_a_rebooted_router`.
 
-**The cost.** A young FRR loses what its source has not sent again by then.
+**The cost.** It loses what a source without graceful restart has not sent again by then. Bugs 1348 and 1401 have since spared a young FRR, and the routes of other sources.

@@ -6,6 +6,8 @@
 
 **The cause.** Such peers wait only for the first vote of a partial restart, which had passed (read).
 
-**The fix.** Not tried.
+**The fix.** A peer that has sent its End-of-RIB defers nothing, and waits like any other. One that has not is let go by its own outage and its own time (`Sources::excuse`), and no longer by the stage that all share.
 
-**The test.** `second_young_client_does_not_wait.py`, which is expected to fail.
+**The test.** `each_restarting_peer_waits_from_its_own_return`, and the case `second_young_client_does_not_wait`, also with `DEFERS=1`.
+
+**The cost.** None.

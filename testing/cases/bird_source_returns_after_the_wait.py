@@ -5,9 +5,10 @@ had kept, and lacks them until the source is back, although that lives and is in
 The client has the manual's settings, and returns at once. The source has no graceful restart. To it the expiry of its hold timer is
 an error, after which BIRD neither makes nor takes a connection for `error wait time`, by default 60 s.
 
-Promise: H7, as for bug 928. graceful-restart.md states the limit, but not that a default BIRD always misses it.
-Cause: `ABSENT_SOURCE_DEFERRAL` (deciding/deferral/mod.rs) is 24 s since the fix of bug 1153, and no key raises it.
+Promise: H7, as for bug 928.
+Cause: a source without a session was awaited for 24 s (bug 1153), although it took our connections.
 
+RANGE=1: the source is in a range, so we do not dial it, and nothing shows that it lives.
 GRACEFUL=1: the source and its group have graceful restart, as that page advises. That does not help, as BIRD lacks the N bit.
 CONTROL=1: the source has `error wait time 5, 5`.
 """
@@ -29,7 +30,7 @@ def check(net):
         return client("show route").count("20.0.")
 
     network(net)
-    sources = group("sources", "client", "ipv4", ["198.19.0.1"], "hold_time = 9\n" + "graceful_restart = true" * GRACEFUL)
+    sources = group("sources", "client", "ipv4", ["198.19.0.0/31" if os.environ.get("RANGE") else "198.19.0.1"], "hold_time = 9\n" + "graceful_restart = true" * GRACEFUL)
     Cluster(net, 1, group("edges", "client", "ipv4", EDGES, GROUP) + sources).settle()
     routes = "".join(f"route 20.0.{n}.0/24 blackhole;" for n in range(100))
     source = Bird(net, 1, BIRD % (routes, 1, "graceful restart on;" * GRACEFUL + "error wait time 5, 5;" * CONTROL))

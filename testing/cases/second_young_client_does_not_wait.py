@@ -7,6 +7,7 @@ Cause (read): `Withholding::of` (sessions/slot/withholding.rs) releases every pe
 `AwaitingRestartingPeers`. That stage is one for all, and begins by `Outages::longest_wait`, the first client's time.
 
 AFTER_S=19: it returns before that stage, and waits only for the rest of the first client's time.
+DEFERS=1: it sends no End-of-RIB, like a router that really restarts.
 CONTROL=1: it does not set Restart State.
 """
 
@@ -36,7 +37,8 @@ def check(lab):
     time.sleep(float(os.environ.get("AFTER_S", "21")))
     second = connect(second.address, r_bit=not CONTROL)
     since = time.monotonic()
-    second.end_of_rib(V4)
+    if not os.environ.get("DEFERS"):
+        second.end_of_rib(V4)
     time.sleep(2)
     connect(feed.address, restart=None).load(ROUTES)
     assert until(lambda: second.ends_of_rib and len(second.table) == len(ROUTES), 30)

@@ -35,6 +35,8 @@ pub enum RestartStage {
     /// They are sent no routes, unless they are restarting too.
     #[default]
     DeferringRoutes,
+    /// That goes only for unicast routes, which wait for the ROAs.
+    DeferringUnicast,
     /// They are sent routes, but no End-of-RIB.
     AwaitingTables,
     /// Those that are restarting too are sent End-of-RIB, as they may send no route before that.

@@ -29,6 +29,8 @@ pub enum RestartFinding {
     PartialOutage,
     /// Routes have waited as long as they may.
     RoutesAreDue,
+    /// So they have, but for those that ROAs may concern.
+    OnlyUnicastWaits,
     /// This node's shards have decided on the tables of all the peers that it knows.
     Ready(NodeId),
     /// The nodes have not all become ready, although no input is awaited any more.
@@ -65,6 +67,9 @@ impl RestartReport {
             }
             RestartFinding::RoutesAreDue => {
                 restart.stage = restart.stage.max(RestartStage::AwaitingTables)
+            }
+            RestartFinding::OnlyUnicastWaits => {
+                restart.stage = restart.stage.max(RestartStage::DeferringUnicast)
             }
             RestartFinding::Ready(node) => self.count_ready(node, map),
             RestartFinding::Timeout => restart.end(),

@@ -18,6 +18,8 @@ pub(crate) struct Senders {
     /// The number of the latest restart, and while that runs, the peers whose tables are before this in the feed.
     pub(crate) restart: u32,
     pub(crate) done: BTreeMap<IpAddr, Table>,
+    /// In a partial restart: the peers with graceful restart that have yet to send End-of-RIB.
+    pub(crate) unfinished: BTreeMap<IpAddr, Unfinished>,
     /// Some peer has answered since that restart began.
     pub(crate) is_reached: bool,
     /// A count that grows with the tables of its peers which send only what others ask for (RFC 4684), if it has such.
@@ -33,6 +35,14 @@ pub(crate) enum Table {
     Whole,
 }
 
+/// Why a peer's End-of-RIB may be missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Unfinished {
+    Sending,
+    /// It has set Restart State, so it may select no route before our End-of-RIB (RFC 4724 section 4.1).
+    Restarting,
+}
+
 /// Peers whose sessions ended after they had been silent at the same time.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outage {
@@ -45,6 +55,8 @@ pub(crate) struct Outage {
     pub(crate) age: Duration,
     /// Those that are connected again, and for how long.
     pub(crate) returned: BTreeMap<IpAddr, Duration>,
+    /// For how long each source that has shown life has opened no connection, and not added to its table.
+    pub(crate) idle: BTreeMap<IpAddr, Duration>,
     /// The sources whose tables this node's answer to the running restart covers.
     pub(crate) whole: BTreeSet<IpAddr>,
 }
@@ -70,6 +82,7 @@ impl Outage {
             age,
             // The other cluster sees these in the sessions that it is given.
             returned: _,
+            idle: _,
             whole: _,
         } = self;
         handover::Outage {

@@ -6,6 +6,7 @@
 
 mod known;
 mod outages;
+mod partial;
 #[cfg(test)]
 mod tests;
 
@@ -22,13 +23,11 @@ use crate::senders::{Missing, Outage, Producer, QUIET_TIME, Senders, Table};
 use crate::view::View;
 use known::KnownPeers;
 use outages::Outages;
+use partial::Sources;
 
 /// Routes wait for so long at most, which leaves half of P3's 30 s for sending them. If the sources
 /// return by then, no client has a best path that it kept replaced by a worse one.
 const ROUTE_DEFERRAL: Duration = Duration::from_secs(15);
-/// After an outage in part, a source that is not back is awaited for so long. It may be dead, and then P3
-/// leaves 30 s for ending its routes at the client.
-const ABSENT_SOURCE_DEFERRAL: Duration = Duration::from_secs(24);
 /// Once no input is awaited, the nodes have so long to decide on what they have.
 const DECIDING_TIME: Duration = Duration::from_secs(30);
 const NAMED_IN_LOG: usize = 10;
@@ -156,6 +155,12 @@ impl Deferral {
         }
     }
 
+    pub(super) fn handle_connection(&mut self, peer: IpAddr) {
+        for outage in &mut self.outages.all {
+            outage.note_life(peer, Duration::ZERO);
+        }
+    }
+
     pub(super) fn handle_senders(&mut self, slot: SlotId, senders: Senders) {
         let before = self.slots.remove(&slot).unwrap_or_default();
         self.known.follow(&before.with_routes, &senders.with_routes);
@@ -192,26 +197,7 @@ impl Deferral {
             .into_iter()
             .flatten()
             .copied())
-        .filter(move |&it| self.lacks(needed, it, view))
-    }
-
-    fn lacks(&self, needed: Table, source: IpAddr, view: &View) -> bool {
-        sent_by(source, &self.slots, view) < Some(needed) && view.config.peer(source).is_some()
-    }
-
-    /// All outages share one partial restart, whose end also gives the restarting peers of each their End-of-RIB.
-    /// So an outage that is over waits for the others, but only as long as P3 allows.
-    fn awaits_outages(&self, needed: Table, view: &View) -> bool {
-        let (waiting, over): (Vec<&Outage>, Vec<_>) =
-            self.outages.with_returns().partition(|outage| {
-                let waited = outage.longest_wait();
-                outage.sources.iter().any(|&it| {
-                    self.lacks(needed, it, view)
-                        && is_within(partial_limit(it, &self.slots, view), waited, needed)
-                })
-            });
-        let limit = first_limit(deferral_time(view).min(ABSENT_SOURCE_DEFERRAL));
-        !waiting.is_empty() && over.iter().all(|it| it.longest_wait() < limit)
+        .filter(move |&it| lacks(needed, it, &self.slots, view))
     }
 
     pub(super) fn tick(
@@ -226,23 +212,22 @@ impl Deferral {
             .is_some_and(|it| it.needed == Table::Whole && it.stage == Stage::Committing(0));
         self.outages.tick(view);
         // Another node may have begun the next partial restart already. Only one of the whole cluster cuts a restart short.
-        if let Some(wait) = ended
-            .as_ref()
-            .filter(|_| !restart.is_running() || restart.is_partial)
-        {
-            (self.outages).release(|source| match wait.is_partial {
-                true => first_limit(partial_limit(source, &self.slots, view)),
-                false => Duration::ZERO,
-            });
+        let slots = &self.slots;
+        let sources = Sources { slots, view };
+        match &ended {
+            Some(_) if restart.is_running() && !restart.is_partial => {}
+            Some(it) if it.is_partial => sources.release(&mut self.outages),
+            Some(_) => self.outages.release(|_| |_| false),
+            None => {}
         }
-        if restart.is_running() && !has_answered {
-            (self.outages).note_whole(|it, waited| {
-                let table = sent_by(it, &self.slots, view);
-                table == Some(Table::Whole)
-                    || table.is_some()
-                        && waited >= first_limit(partial_limit(it, &self.slots, view))
-                    || view.config.peer(it).is_none()
-            });
+        if restart.is_running() {
+            sources.note_growth(&mut self.outages);
+            if restart.is_partial {
+                sources.excuse(&mut self.outages);
+            }
+            if !has_answered {
+                sources.note_whole(&mut self.outages);
+            }
         }
         // A node that is out of service hears of no peer, and a silent cluster's peers are with another.
         if (!restart.is_running() || restart.is_partial)
@@ -298,8 +283,9 @@ impl Deferral {
         let is_overdue = waited >= longest && !decider.shards.awaits_roas();
         self.warn_of_awaited(view, is_overdue);
         let has_time = is_within(longest, waited, needed);
+        let slots = &self.slots;
         let awaits_peers = match restart.is_partial {
-            true => self.awaits_outages(needed, view),
+            true => Sources { slots, view }.are_awaited(&self.outages, needed),
             false => has_time && self.short_of(needed, view).next().is_some(),
         };
         let awaits_costs = self
@@ -328,12 +314,16 @@ impl Deferral {
         let is_quiet = wait.is_quiet(on_demand, now);
         wait.advance(has_all && is_quiet, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
-        // While validated routes are held back, the others would replace better ones that clients have kept.
-        if restart.stage == RestartStage::DeferringRoutes
-            && waited >= ROUTE_DEFERRAL.min(longest)
-            && !(decider.shards.awaits_roas() && view.config.validates())
-        {
-            Some(RestartFinding::RoutesAreDue)
+        // While validated routes are held back, other unicast routes would replace better ones that clients have kept.
+        let (stage, finding) = match decider.shards.awaits_roas() && view.config.validates() {
+            true => (
+                RestartStage::DeferringUnicast,
+                RestartFinding::OnlyUnicastWaits,
+            ),
+            false => (RestartStage::AwaitingTables, RestartFinding::RoutesAreDue),
+        };
+        if restart.stage < stage && waited >= ROUTE_DEFERRAL.min(longest) {
+            Some(finding)
         } else if wait
             .overdue_since
             .is_some_and(|it| now >= it + DECIDING_TIME)
@@ -370,15 +360,8 @@ fn deferral_time(view: &View) -> Duration {
     Duration::from_secs(view.config.restart.deferral_time.into())
 }
 
-/// For how long a peer waits for a source that was cut off with it.
-fn partial_limit(source: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Duration {
-    let is_back =
-        (slots.get(&slot_of(source))).is_some_and(|it| it.connected.contains_key(&source));
-    // Once its table pauses, input is quiet, and P3 counts again.
-    match is_back && sent_by(source, slots, view).is_none() {
-        true => deferral_time(view),
-        false => deferral_time(view).min(ABSENT_SOURCE_DEFERRAL),
-    }
+fn lacks(needed: Table, source: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> bool {
+    sent_by(source, slots, view) < Some(needed) && view.config.peer(source).is_some()
 }
 
 /// An absent peer must leave time for those that send their routes only after our End-of-RIB.

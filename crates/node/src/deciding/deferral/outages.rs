@@ -23,8 +23,10 @@ const MOST_PEERS: usize = 1 << 18;
 pub(crate) struct Outages {
     /// The oldest first.
     pub(super) all: Vec<Outage>,
-    /// The peers of those that matter, as the sessions were last told.
-    pub(super) cut_off: Arc<BTreeSet<IpAddr>>,
+    /// The peers of those that matter, when the sessions were last told.
+    pub(super) cut_off: BTreeSet<IpAddr>,
+    /// Those of them whose End-of-RIB waits no longer.
+    excused: BTreeSet<IpAddr>,
     has_changed: bool,
     /// That of any peer, and the version of the configuration that it is from.
     longest_hold_time: Option<(Duration, u64)>,
@@ -37,7 +39,16 @@ impl Outage {
         self.kept_for = self.kept_for.max(other.kept_for);
         self.age = self.age.min(other.age);
         self.returned.extend(other.returned);
+        (other.idle.into_iter()).for_each(|(source, idle)| self.note_life(source, idle));
         self
+    }
+
+    /// If that is one of its sources, it has been idle for so long at most.
+    pub(super) fn note_life(&mut self, source: IpAddr, idle: Duration) {
+        if self.sources.contains(&source) {
+            let known = self.idle.entry(source).or_insert(idle);
+            *known = idle.min(*known);
+        }
     }
 
     /// For how long the first peer to return has waited.
@@ -64,6 +75,7 @@ impl Outages {
             u32::from(it.restart_time) + stale_times.fold(0, u32::max)
         });
         (self.all.iter_mut()).for_each(|it| _ = it.returned.remove(&peer));
+        self.excused.remove(&peer);
         let first = self.all.partition_point(|it| it.age > silence);
         let overlapping = self.all.drain(first..).reduce(Outage::with);
         let mut outage = overlapping.unwrap_or_default();
@@ -111,6 +123,7 @@ impl Outages {
     /// A node that is out of service misses the returns, and is told again by the others.
     pub(super) fn clear(&mut self) {
         self.has_changed |= !std::mem::take(&mut self.all).is_empty();
+        self.excused.clear();
     }
 
     /// Those from which some peer has returned.
@@ -126,30 +139,20 @@ impl Outages {
         (self.with_returns().map(Outage::longest_wait).max()).unwrap_or_default()
     }
 
-    pub(super) fn note_whole(&mut self, is_whole: impl Fn(IpAddr, Duration) -> bool) {
-        for outage in &mut self.all {
-            let waited = outage.longest_wait();
-            outage.whole = outage
-                .sources
-                .iter()
-                .copied()
-                .filter(|&it| is_whole(it, waited))
-                .collect();
+    /// Lets these peers have End-of-RIB before their outage is over. Each counts as idle for `idle` at most.
+    pub(super) fn excuse(&mut self, peers: BTreeSet<IpAddr>, idle: Duration) {
+        for peer in peers.into_iter().filter(|&it| self.excused.insert(it)) {
+            (self.all.iter_mut()).for_each(|it| it.note_life(peer, idle));
+            self.has_changed = true;
         }
     }
 
-    /// A restart has ended. While sources are missing, it releases only the peers that have waited long enough for each.
-    pub(super) fn release(&mut self, least_wait: impl Fn(IpAddr) -> Duration) {
+    /// A restart has ended. For the sources that are still missing, `rule` says whether a peer that has waited so long waits on.
+    pub(super) fn release<F: Fn(Duration) -> bool>(&mut self, rule: impl Fn(&Outage) -> F) {
         self.all.retain_mut(|it| {
             it.sources = &it.sources - &std::mem::take(&mut it.whole);
-            let least = it
-                .sources
-                .iter()
-                .copied()
-                .map(&least_wait)
-                .max()
-                .unwrap_or_default();
-            for (peer, _) in it.returned.extract_if(.., |_, waited| *waited >= least) {
+            let waits_on = rule(it);
+            for (peer, _) in it.returned.extract_if(.., |_, waited| !waits_on(*waited)) {
                 it.peers.remove(&peer);
                 it.sources.remove(&peer);
             }
@@ -179,7 +182,7 @@ impl Outages {
         let last_loss = self.longest_hold_time(view) * 5 / 2;
         self.all.retain_mut(|it| {
             it.age += TICK;
-            it.returned.values_mut().for_each(|waited| *waited += TICK);
+            (it.returned.values_mut().chain(it.idle.values_mut())).for_each(|time| *time += TICK);
             let is_awaited = it.matters() && !it.returned.is_empty();
             !longest.is_zero() && (is_awaited || it.age < last_loss.max(it.kept_for + longest))
         });
@@ -194,8 +197,9 @@ impl Outages {
                 .iter()
                 .filter(|it| it.matters())
                 .flat_map(|it| &it.peers);
-            self.cut_off = Arc::new(peers.copied().collect());
-            Arc::clone(&self.cut_off)
+            self.cut_off = peers.copied().collect();
+            self.excused.retain(|it| self.cut_off.contains(it));
+            Arc::new(&self.cut_off - &self.excused)
         })
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::clock::TICK;
+use crate::senders::Unfinished;
 
 const PEER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7));
 
@@ -185,6 +186,8 @@ fn the_deferral_time_does_not_end_the_wait_for_roas() {
     let mut node = Node::with(", import = 'in'", rest).restarted();
     node.connect(PEER, Some(Table::Whole));
     assert!(node.is_restarting_after(600));
+    // Bug 1470.
+    assert_eq!(node.view.map.restart.stage, RestartStage::DeferringUnicast);
 }
 
 /// Bugs 928 and 929.
@@ -352,6 +355,97 @@ fn the_source_of_another_outage_holds_no_client_beyond_p3() {
             [CLIENT, other].map(|it| cut_off.contains(&it)),
             [false, is_back]
         );
+    }
+}
+
+impl Node {
+    fn after_outage_of(peers: &[IpAddr]) -> Node {
+        let mut node = Node::new();
+        (peers.iter()).for_each(|&it| node.deferral.handle_loss(it, 9 * SECOND, &node.view));
+        node
+    }
+
+    /// Whether its End-of-RIB is withheld after so long, in which the slots repeat what they have said.
+    fn withholds_after(&mut self, seconds: u64, peer: IpAddr) -> bool {
+        for _ in 0..seconds {
+            let number = self.view.map.restart.number;
+            (self.deferral.slots.values_mut()).for_each(|it| it.restart = number);
+            self.is_restarting_after(1);
+        }
+        self.deferral.outages.merge(vec![Outage::default()]);
+        self.deferral
+            .outages
+            .poll_cut_off()
+            .unwrap()
+            .contains(&peer)
+    }
+
+    fn connect_unfinished(&mut self, peer: IpAddr, table: Option<Table>, why: Unfinished) {
+        self.connect(peer, table);
+        let senders = self.deferral.slots.get_mut(&slot_of(peer)).unwrap();
+        senders.unfinished.insert(peer, why);
+    }
+}
+
+/// Bug 1345.
+#[test]
+fn a_source_is_awaited_while_it_takes_connections_but_only_for_the_deferral_time() {
+    for (answers_s, due_s) in [(60, 79), (300, 180)] {
+        let mut node = Node::after_outage_of(&[PEER, CLIENT]);
+        node.connect(CLIENT, None);
+        let due = (0..300).find(|second| {
+            if second % 5 == 0 && *second < answers_s {
+                node.deferral.handle_connection(PEER);
+            }
+            !node.withholds_after(1, CLIENT)
+        });
+        assert!(
+            due.is_some_and(|it: u32| it.abs_diff(due_s) <= 1),
+            "{due:?}"
+        );
+    }
+}
+
+/// Bug 1346.
+#[test]
+fn a_source_that_pauses_late_in_its_table_is_awaited_as_long_as_one_that_pauses_early() {
+    let mut node = Node::after_outage_of(&[PEER, CLIENT]);
+    node.connect(CLIENT, None);
+    node.connect(PEER, None);
+    assert!(node.withholds_after(40, CLIENT));
+    node.connect(PEER, Some(Table::Paused));
+    assert!(node.withholds_after(18, CLIENT) && !node.withholds_after(2, CLIENT));
+}
+
+/// Bug 1348.
+#[test]
+fn each_restarting_peer_waits_from_its_own_return() {
+    let first = [10, 0, 0, 9].into();
+    let mut node = Node::after_outage_of(&[PEER, CLIENT, first]);
+    node.connect(first, None);
+    assert_eq!(
+        node.stage_after(21),
+        Some(RestartStage::AwaitingRestartingPeers)
+    );
+    node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+    assert!(node.withholds_after(19, CLIENT) && !node.withholds_after(2, CLIENT));
+}
+
+/// Bugs 1347 and 1401.
+#[test]
+fn a_restarting_peer_waits_long_only_for_a_table_that_ends_with_end_of_rib() {
+    for will_end in [false, true] {
+        let mut node = Node::after_outage_of(&[PEER, CLIENT]);
+        node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+        match will_end {
+            true => node.connect_unfinished(PEER, None, Unfinished::Sending),
+            false => node.connect(PEER, None),
+        }
+        assert!(node.withholds_after(19, CLIENT));
+        assert_eq!(node.withholds_after(2, CLIENT), will_end);
+        assert_eq!(node.withholds_after(60, CLIENT), will_end);
+        node.connect(PEER, Some(Table::Whole));
+        assert!(!node.withholds_after(1, CLIENT));
     }
 }
 

@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use bgp::Families;
 use bgp::Family::RtConstrain;
 use bmp::Ending;
 use cluster::{LogIndex, Restart};
 
 use super::Session;
 use crate::clock::Tick;
-use crate::senders::{QUIET_TIME, Table};
+use crate::senders::{QUIET_TIME, Table, Unfinished};
 
 /// A peer that has given a connection up may still deliver what it had written, just before its reset.
 const AFTER_SILENCE: Duration = Duration::from_secs(10);
@@ -18,7 +19,8 @@ const AFTER_SILENCE: Duration = Duration::from_secs(10);
 pub(crate) enum Withheld {
     Nothing,
     EndOfRib,
-    Routes,
+    /// Those of these families, and every End-of-RIB.
+    Routes(Families),
 }
 
 #[derive(Default)]
@@ -34,8 +36,6 @@ pub(super) struct TableWatch {
     parsed: u64,
     quiet_at: Option<u64>,
     sent: Option<Table>,
-    /// That of the connection, at the last look.
-    age: Duration,
     /// Since when the peer was last silent for too long, and when that was last seen.
     silence: Option<(Instant, Instant)>,
 }
@@ -52,9 +52,11 @@ impl Session {
     pub(crate) fn sent_table(&mut self, restart: &Restart, now: Instant) -> Option<Table> {
         let number = restart.number;
         let agreed = (self.fsm.established()).filter(|_| !self.fsm.has_put_off_end())?;
-        let has_ended_all =
-            (agreed.dialect.families.iter()).all(|it| self.replica.staleness.whole.contains(it));
-        let graceful_restart = agreed.graceful_restart;
+        let (graceful_restart, has_ended_all) = (agreed.graceful_restart, self.has_ended_all());
+        // Partial restarts follow each other while peers wait, and cast no doubt on a connection that has answered.
+        if let Some((asked, _)) = self.table.asked.as_mut().filter(|_| restart.is_partial) {
+            *asked = number;
+        }
         if self.table.asked.is_none_or(|(asked, _)| asked != number) {
             self.table = TableWatch {
                 asked: Some((number, self.fsm.proposed().written())),
@@ -64,7 +66,6 @@ impl Session {
             self.timers.wake();
             self.timers.expire_keepalive(&self.fsm);
         }
-        self.table.age = self.age(now);
         let is_quiet = self.has_stopped_growing(now);
         self.has_answered(number).then_some(())?;
         self.table.sent = match graceful_restart {
@@ -78,8 +79,21 @@ impl Session {
         self.table.sent
     }
 
-    pub(crate) fn has_waited_for(&self, time: Duration) -> bool {
-        self.table.age >= time
+    /// Why its End-of-RIB may be missing, if it has graceful restart and has yet to send that in some family.
+    ///
+    /// Restart State alone does not show that a peer waits for us: FRR sets that for minutes after its start.
+    pub(crate) fn unfinished(&self) -> Option<Unfinished> {
+        let theirs = self.fsm.established()?.graceful_restart?;
+        (!self.has_ended_all()).then_some(match theirs.restarting {
+            true => Unfinished::Restarting,
+            false => Unfinished::Sending,
+        })
+    }
+
+    fn has_ended_all(&self) -> bool {
+        (self.fsm.established()).is_some_and(|agreed| {
+            (agreed.dialect.families.iter()).all(|it| self.replica.staleness.whole.contains(it))
+        })
     }
 
     pub(crate) fn has_paused_table(&self) -> bool {
@@ -162,11 +176,15 @@ impl Session {
                 _ => holds.withhold_end_of_rib(families.iter().filter(|&it| it != RtConstrain)),
             });
         }
-        let is_deferred = withheld == Withheld::Routes;
-        if std::mem::replace(&mut self.subscription.is_deferred, is_deferred) != is_deferred {
+        let mut deferred = match withheld {
+            Withheld::Routes(them) => them,
+            _ => Families::NONE,
+        };
+        deferred.remove(RtConstrain);
+        if std::mem::replace(&mut self.subscription.deferred, deferred) != deferred {
             self.subscription.cancel();
         }
-        !is_deferred || families.contains(RtConstrain)
+        deferred.is_empty() || families.iter().any(|it| !deferred.contains(it))
     }
 
     /// A count that grows with its table, and while we may miss its routes, if it is sent other peers' memberships.

@@ -164,6 +164,9 @@ impl Slots {
                 if let Some(table) = session.sent_table(&view.map.restart, now) {
                     senders.done.insert(session.address(), table);
                 }
+                if let Some(why) = session.unfinished().filter(|_| view.map.restart.is_partial) {
+                    senders.unfinished.insert(session.address(), why);
+                }
                 senders.is_reached |= session.has_answered(senders.restart);
                 if let Some(routes) = session.routes_on_demand() {
                     *senders.on_demand.get_or_insert(0) += routes;

@@ -6,15 +6,14 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use bgp::Families;
 use cluster::RestartStage;
 
+use crate::senders::Unfinished;
 use crate::sessions::session::{Session, Withheld};
 use crate::view::View;
-
-/// A router that has restarted may use and announce no route before our End-of-RIB, so an outage in part holds it no longer.
-const RESTARTING_PEER_DEFERRAL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Withholding {
@@ -31,24 +30,28 @@ impl Withholding {
 
     #[inline]
     pub(super) fn of(&self, view: &View, session: &Session, is_just_lost: bool) -> Withheld {
-        let theirs = (session.fsm.established()).and_then(|it| it.graceful_restart.as_ref());
-        let Some(theirs) = theirs.filter(|_| session.is_deferrable()) else {
+        if !session.is_deferrable() {
             return Withheld::Nothing;
-        };
-        let was_cut_off = is_just_lost || self.cut_off.contains(&session.address());
-        // Restart State does not show that it has kept nothing: FRR sets that for minutes after its start.
-        let is_due = theirs.restarting && session.has_waited_for(RESTARTING_PEER_DEFERRAL);
-        if !self.concerns_all(view) && (!was_cut_off || is_due) {
-            return Withheld::Nothing;
+        }
+        if !self.concerns_all(view) {
+            return match is_just_lost || self.cut_off.contains(&session.address()) {
+                true => Withheld::EndOfRib,
+                false => Withheld::Nothing,
+            };
         }
         let stage = match self.outage {
             Some(_) => RestartStage::DeferringRoutes,
-            None if view.is_restarting() => view.map.restart.stage,
-            None => RestartStage::AwaitingTables,
+            None => view.map.restart.stage,
         };
-        match (stage, theirs.restarting || session.has_paused_table()) {
-            (RestartStage::DeferringRoutes, _) if !session.has_paused_table() => Withheld::Routes,
-            (RestartStage::AwaitingRestartingPeers, true) => Withheld::Nothing,
+        let has_paused = session.has_paused_table();
+        match stage {
+            RestartStage::DeferringRoutes if !has_paused => Withheld::Routes(Families::ALL),
+            RestartStage::DeferringUnicast if !has_paused => Withheld::Routes(Families::UNICAST),
+            RestartStage::AwaitingRestartingPeers
+                if has_paused || session.unfinished() == Some(Unfinished::Restarting) =>
+            {
+                Withheld::Nothing
+            }
             _ => Withheld::EndOfRib,
         }
     }
