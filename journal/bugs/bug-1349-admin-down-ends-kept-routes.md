@@ -6,6 +6,8 @@
 
 **The cause.** We send AdminDown when the old BGP session ends, and BIRD takes that for a failure (read).
 
-**The fix.** Not tried.
+**The fix.** AdminDown goes only to a peer that has nothing to lose by it. One that is offered graceful restart may have kept routes, so it is answered Up, like a connected one.
 
-**The test.** `admin_down_ends_kept_routes.py`, which is expected to fail.
+**The test.** The case `admin_down_ends_kept_routes`.
+
+**The cost.** Such a peer shows BFD as up until its own is switched off. BIRD with `bfd on` still drops the routes if the outage outlasts the detection time that we have given it, by default 127 s.

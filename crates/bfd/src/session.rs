@@ -51,7 +51,7 @@ pub struct Session {
     /// `None` if a packet is due at once, because it has news.
     sent: Option<(Instant, f32)>,
     has_failed: bool,
-    /// Since its last packet, the other end has said AdminDown in one that may be forged.
+    /// Since its last packet, the other end has said AdminDown in one that may be forged or old.
     may_be_shut_down: bool,
     rng: SmallRng,
 }
@@ -130,10 +130,7 @@ impl Session {
     pub fn handle_packet(&mut self, packet: Packet, now: Instant) {
         // A session that may be dropped for its failure must not bring the other end up again first.
         if self.has_failed || !self.believes(&packet) {
-            self.may_be_shut_down |= packet.state == State::AdminDown
-                && packet.your_discriminator == 0
-                && (self.heard).is_some_and(|it| it.0.my_discriminator == packet.my_discriminator);
-            return;
+            return self.note_admin_down(packet);
         }
         (self.heard, self.may_be_shut_down) = (Some((packet, now)), false);
         self.is_polling &= !packet.is_final;
@@ -149,6 +146,13 @@ impl Session {
             (State::Up, State::Down) => self.fail(Diagnostic::NEIGHBOUR_DOWN),
             _ => {}
         }
+    }
+
+    /// Takes in a packet that may be forged or out of order. If it says AdminDown, silence after it is no failure.
+    pub fn note_admin_down(&mut self, packet: Packet) {
+        self.may_be_shut_down |= packet.state == State::AdminDown
+            && [0, self.discriminator].contains(&packet.your_discriminator)
+            && (self.heard).is_some_and(|it| it.0.my_discriminator == packet.my_discriminator);
     }
 
     /// Anybody on the link can send a packet, so once the session is up one must show a number that

@@ -25,6 +25,10 @@ pub(crate) struct BfdPacket {
 }
 
 impl BfdPacket {
+    pub(crate) fn state(&self) -> Option<bfd::State> {
+        bfd::Packet::parse(&self.bytes).map(|it| it.state)
+    }
+
     /// Ours and the peer's. Ours shows nothing of the discriminator, and is the same on every node.
     pub(crate) fn ports(&self, key: u64) -> [u16; 2] {
         let own = *bfd::SOURCE_PORTS.start() | (secret(key, self.peer) >> 32) as u16;

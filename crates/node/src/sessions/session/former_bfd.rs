@@ -2,6 +2,7 @@
 //!
 //! If none comes, the router has died, or has restarted with a new BFD session or with none. So silence
 //! alone ends nothing: the new connection is probed, and the peer is given up only without a sign of life there.
+//! A connection that has ended too gives none.
 
 use std::time::{Duration, Instant};
 
@@ -34,29 +35,43 @@ impl FormerBfd {
         })
     }
 
+    /// The peer has reconnected once more.
+    pub(super) fn passed_on(&self, established_at: u64) -> FormerBfd {
+        FormerBfd {
+            established_at,
+            probed_at: None,
+            ..*self
+        }
+    }
+
     pub(super) fn is_overdue(&self) -> bool {
         self.probed_at.is_some()
     }
 
     /// Call it at every tick. Returns whether the peer has outlived this BFD session.
-    pub(super) fn review(&mut self, tcp: &mut Connection, received: u64, now: Instant) -> bool {
+    pub(super) fn review(
+        &mut self,
+        mut tcp: Option<&mut Connection>,
+        received: u64,
+        now: Instant,
+    ) -> bool {
         if !self.is_overdue() && now >= self.expires_at {
             self.probed_at = Some(now);
-            tcp.nudge(now);
+            tcp.iter_mut().for_each(|it| it.nudge(now));
         }
         // A kernel also answers for daemons that hang.
         let is_explained = !self.is_independent || received > self.established_at;
-        self.is_overdue() && !tcp.is_probing() && is_explained
+        self.is_overdue() && tcp.is_some_and(|it| !it.is_probing()) && is_explained
     }
 
     /// A passive peer begins its new BFD session only when we call, which we have done after `time_to_call`.
     pub(super) fn has_failed(
         &self,
         listening: Listening,
-        tcp: &Connection,
+        tcp: Option<&Connection>,
         time_to_call: Duration,
     ) -> bool {
-        let wait = match tcp.is_probing() {
+        let wait = match tcp.is_some_and(Connection::is_probing) {
             true => LEAST_PROBING,
             false => time_to_call,
         };

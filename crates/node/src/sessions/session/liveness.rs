@@ -27,7 +27,7 @@ pub(super) struct Liveness {
     /// That of the peer's last packet.
     ttl: u8,
     /// The peer's BFD may still be up from its last BGP session, and our Down would end the new one.
-    /// So we listen first, for as long as that can last without a packet of ours.
+    /// So may our Init have brought it up, with a successor of ours. Then we listen first, for as long as that can last without a packet of ours.
     silent_until: Option<Instant>,
     /// Its detection time was over at the last tick.
     is_expired: bool,
@@ -50,9 +50,7 @@ impl Liveness {
             discriminator,
             is_multihop: up.is_some_and(|it| it.theirs.is_multihop),
             ttl: up.map_or(u8::MAX, |it| it.theirs.ttl),
-            silent_until: up
-                .is_none()
-                .then(|| now + settings.transmit * settings.multiplier.into()),
+            silent_until: up.is_none().then(|| now + time_to_listen(settings)),
             is_expired: false,
             turn: 0,
             recorded: up,
@@ -138,11 +136,11 @@ impl Liveness {
 ///
 /// It keeps the peer up and gives it our present discriminator, which may change at any time (RFC 5880 section 6.3).
 /// Nothing is believed until the peer repeats that. A peer without `settings` gets AdminDown
-/// (RFC 5882 section 3.2), but only while it has no connection to lose by that.
+/// (RFC 5882 section 3.2), unless it `has_a_stake`: BIRD would drop its connection for that, and any routes that it has kept.
 pub(crate) fn answer_left_up(
     arrived: BfdPacket,
     settings: Option<config::Bfd>,
-    is_connected: bool,
+    has_a_stake: bool,
     key: u64,
     now: Instant,
 ) -> Option<Outbound> {
@@ -159,11 +157,15 @@ pub(crate) fn answer_left_up(
         },
         now,
     );
-    let bytes = match settings.is_some() || is_connected {
+    let bytes = match settings.is_some() || has_a_stake {
         true => machine.poll_packet(now)?.encode(),
         false => machine.shut_down().encode(),
     };
     Some(Outbound::Bfd(BfdPacket { bytes, ..arrived }, None))
+}
+
+fn time_to_listen(settings: config::Bfd) -> Duration {
+    settings.transmit * settings.multiplier.into()
 }
 
 fn timers(settings: config::Bfd) -> bfd::Timers {
@@ -190,7 +192,8 @@ impl Session {
     pub(super) fn inherit_bfd(&mut self, old: &Session) {
         let former =
             (old.bfd.as_ref()).and_then(|it| FormerBfd::of(&it.machine, self.replica.parsed));
-        self.former_bfd = former.map(Box::new);
+        let older = || Some(old.former_bfd.as_ref()?.passed_on(self.replica.parsed));
+        self.former_bfd = former.or_else(older).map(Box::new);
     }
 
     pub(crate) fn has_bfd(&self) -> bool {
@@ -228,11 +231,12 @@ impl Session {
             self.former_bfd = None;
             return false;
         };
-        self.former_bfd.take_if(|it| {
-            !self.fsm.has_connection()
-                || it.review(&mut self.transport.tcp, self.fsm.proposed().received(), now)
-        });
+        let tcp = self.fsm.has_connection().then_some(&mut self.transport.tcp);
+        (self.former_bfd).take_if(|it| it.review(tcp, self.fsm.proposed().received(), now));
         if !bfd.is_up() && bfd.machine.expires_at().is_some_and(|at| at <= now) {
+            if bfd.machine.state() == State::Init {
+                bfd.silent_until = Some(now + time_to_listen(bfd.settings));
+            }
             bfd.machine.expire();
         }
         let is_overdue = bfd
@@ -269,6 +273,12 @@ impl Session {
         self.follow_bfd(out, now);
     }
 
+    pub(crate) fn handle_late_admin_down(&mut self, arrived: BfdPacket) {
+        if let Some((bfd, packet)) = self.bfd.as_mut().zip(Packet::parse(&arrived.bytes)) {
+            bfd.machine.note_admin_down(packet);
+        }
+    }
+
     /// Gives the peer up if its detection time is over, and we cannot have missed its last packets.
     pub(crate) fn handle_listening(
         &mut self,
@@ -281,8 +291,8 @@ impl Session {
             return;
         };
         // We are silent for the first half of this.
-        let time_to_call = bfd.settings.transmit * bfd.settings.multiplier.into() * 2;
-        let tcp = &self.transport.tcp;
+        let time_to_call = time_to_listen(bfd.settings) * 2;
+        let tcp = self.fsm.has_connection().then_some(&self.transport.tcp);
         if let Some(former) =
             (self.former_bfd).take_if(|it| it.has_failed(listening, tcp, time_to_call))
         {

@@ -368,3 +368,72 @@ fn a_first_packet_that_arrives_once_bfd_is_up_ends_nothing() {
     ends.run(SECOND);
     assert!(ends.owner.fsm.is_routing() && ends.router_has_stayed_up());
 }
+
+/// Bug 1350.
+#[test]
+fn a_router_with_the_c_bit_that_dies_as_it_returns_is_given_up_also_without_a_connection() {
+    for returns in 1..=2 {
+        let mut ends = Ends::up("bfd.enabled = true", true, true);
+        assert!(ends.owner.fsm.begin_restart(""));
+        ends.is_heard = false;
+        for _ in 0..returns {
+            let replica = Ends::up("bfd.enabled = true", true, true).moved(|it| it.bfd = None);
+            let mut next = Session::resume(replica.owner.replica, &ends.config, 1500, ends.now);
+            next.inherit(&mut ends.owner);
+            ends.owner = next;
+            ends.run(TICK);
+            assert!(ends.owner.fsm.begin_restart(""));
+        }
+        ends.listen_for(9 * SECOND);
+        assert!(ends.owner.fsm.is_restarting());
+        ends.listen_for(11 * SECOND);
+        assert!(ends.owner.fsm.has_ended());
+    }
+}
+
+/// Bug 1386.
+#[test]
+fn a_late_admin_down_excuses_the_silence_that_follows_it_and_does_nothing_else() {
+    for is_back in [false, true] {
+        let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|_| {});
+        ends.run(SECOND);
+        ends.owner.handle_late_admin_down(BfdPacket {
+            peer: ends.owner.address(),
+            is_multihop: true,
+            ttl: 64,
+            bytes: ends.router.clone().shut_down().encode(),
+        });
+        ends.run(SECOND * is_back.into());
+        assert!(ends.router_has_stayed_up());
+        ends.is_heard = false;
+        ends.listen_for(SECOND);
+        assert_eq!(ends.owner.fsm.has_ended(), is_back);
+    }
+}
+
+/// Bug 1387.
+#[test]
+fn a_router_that_our_init_has_brought_up_is_not_told_down_under_a_former_owners_lease() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.bfd = None);
+    ends.router = bfd::Session::new(bfd::Timers::symmetric(2 * TICK, 3), 2);
+    let first = bfd::Packet {
+        desired_min_tx: 2 * TICK,
+        ..ends.router.poll_transmit(ends.now).unwrap()
+    };
+    ends.is_heard = false;
+    ends.run(TICK);
+    let (peer, bytes, mut out) = (ends.owner.address(), first.encode(), Vec::new());
+    let first = BfdPacket {
+        peer,
+        is_multihop: true,
+        ttl: 64,
+        bytes,
+    };
+    ends.owner.handle_bfd(first, &mut out, ends.now);
+    let [Outbound::Bfd(init, _)] = &out[..] else {
+        panic!("one packet is due");
+    };
+    (ends.router).handle_packet(bfd::Packet::parse(&init.bytes).unwrap(), ends.now);
+    ends.run(cluster::SILENT_AFTER);
+    assert!(ends.router_has_stayed_up());
+}

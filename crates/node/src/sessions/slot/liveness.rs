@@ -84,14 +84,16 @@ impl Slots {
         {
             self.with_bfd(peer, |it, out| it.handle_bfd(arrived, out, now));
         } else if packet.state == bfd::State::Up {
-            let settings = self.view.config.peer(peer).and_then(|it| it.group.bfd);
+            let group = self.view.config.peer(peer).map(|it| &it.group);
+            let settings = group.and_then(|it| it.bfd);
             let is_connected = has(|it| it.fsm.peering().is_some());
+            let may_keep_routes = group.is_some_and(|it| it.graceful_restart.is_some());
             // Until the peer connects, its BFD may be all that tells it of the end of its last session.
             if settings.is_none() || is_connected {
                 (self.output.packets).extend(answer_left_up(
                     arrived,
                     settings,
-                    is_connected,
+                    is_connected || may_keep_routes,
                     key,
                     now,
                 ));
@@ -99,6 +101,10 @@ impl Slots {
                 self.bfd_left_up.insert(peer, (arrived, now));
             }
         }
+    }
+
+    pub(crate) fn handle_late_admin_down(&mut self, arrived: BfdPacket) {
+        self.with_bfd(arrived.peer, |it, _| it.handle_late_admin_down(arrived));
     }
 
     /// A connection with this peer is being opened. Its BFD may be about to expire, so it is answered ahead of our OPEN.

@@ -7,6 +7,7 @@
 mod gate;
 mod roll_call;
 mod self_test;
+mod shutdowns;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -26,6 +27,7 @@ use crate::view::View;
 use gate::Gate;
 use roll_call::RollCall;
 use self_test::{Burst, SelfTest};
+use shutdowns::Shutdowns;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum BfdMessage {
@@ -43,10 +45,13 @@ pub(crate) enum BfdMessage {
     },
     /// From an ingress node to another: send me these probes at this address.
     Knock(IpAddr, Burst),
+    /// From an ingress node to an owner that may have missed this packet.
+    LateAdminDown(BfdPacket),
 }
 
 pub(super) struct PeerBfd {
     gate: Gate,
+    shutdowns: Shutdowns,
     /// How many of peers' packets each node has been sent, and has sent.
     sent: BTreeMap<NodeId, u64>,
     received: BTreeMap<NodeId, u64>,
@@ -59,6 +64,7 @@ impl PeerBfd {
     pub(super) fn new(seed: u64) -> PeerBfd {
         PeerBfd {
             gate: Gate::default(),
+            shutdowns: Shutdowns::default(),
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
             roll_calls: Default::default(),
@@ -127,6 +133,7 @@ impl Steering {
             if let Some(packet) = self.bfd.gate.admit(&udp, view, &door.directory, now) {
                 let owner = view.slot(slot_of(packet.peer)).owner;
                 *self.bfd.sent.entry(owner).or_default() += 1;
+                self.bfd.shutdowns.note(packet, owner, now);
                 self.tell(owner, Relayed::Bfd(BfdMessage::FromPeer(packet)), bus, now);
             }
         } else if let Some(at) = self
@@ -156,19 +163,23 @@ impl Steering {
             BfdMessage::FromPeer(packet) => {
                 *self.bfd.received.entry(from).or_default() += 1;
                 // A node that was taken out may have kept it for any time, so its Down or Init may be from an earlier handshake.
-                let is_routine = || {
-                    bfd::Packet::parse(&packet.bytes).is_some_and(|it| {
-                        matches!(it.state, bfd::State::Up | bfd::State::AdminDown)
-                    })
+                let message = match packet.state() {
+                    _ if view.map.role(from) < Role::Suspended => ToSessions::Bfd(packet),
+                    Some(bfd::State::Up) => ToSessions::Bfd(packet),
+                    Some(bfd::State::AdminDown) => ToSessions::LateAdminDown(packet),
+                    _ => return,
                 };
-                if view.map.role(from) < Role::Suspended || is_routine() {
-                    bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
-                }
+                bus.tell_slot(slot_of(packet.peer), message);
+            }
+            BfdMessage::LateAdminDown(packet) => {
+                *self.bfd.received.entry(from).or_default() += 1;
+                bus.tell_slot(slot_of(packet.peer), ToSessions::LateAdminDown(packet));
             }
             BfdMessage::ToPeer(it) => {
                 door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
             }
             BfdMessage::Ask { scope, number } => {
+                self.repeat_admin_downs(Some(from), bus, now);
                 self.bfd.self_tests[scope.index()].ask(from, number);
                 self.run_self_test(scope, bus, now);
             }
@@ -206,6 +217,26 @@ impl Steering {
         }
     }
 
+    /// To the owners that are new, and to one that asks. It may only just have begun to serve.
+    fn repeat_admin_downs(&mut self, asker: Option<NodeId>, bus: &mut Bus, now: Instant) {
+        let Some((_, view)) = &self.door else {
+            return;
+        };
+        let due = self.bfd.shutdowns.recent(now).filter_map(|(packet, told)| {
+            let owner = view.slot(slot_of(packet.peer)).owner;
+            (asker.map_or(owner != told, |it| it == owner)).then_some((owner, packet))
+        });
+        for (owner, packet) in Vec::from_iter(due) {
+            *self.bfd.sent.entry(owner).or_default() += 1;
+            self.tell(
+                owner,
+                Relayed::Bfd(BfdMessage::LateAdminDown(packet)),
+                bus,
+                now,
+            );
+        }
+    }
+
     pub(super) fn call_roll(&mut self, scope: Scope, bus: &mut Bus, now: Instant) {
         if let Some((number, nodes)) = self.bfd.roll_calls[scope.index()].begin(now) {
             for node in nodes {
@@ -221,6 +252,7 @@ impl Steering {
 
     pub(super) fn tick_bfd(&mut self, bus: &mut Bus, now: Instant) {
         self.bfd.gate.tick();
+        self.repeat_admin_downs(None, bus, now);
         for scope in Scope::all() {
             self.bfd.self_tests[scope.index()].passes_router |=
                 !scope.skips_gateway && self.prober.router_works[usize::from(scope.is_ipv6)];
