@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cluster::{Credit, NodeId, Sent};
 use config::Config;
-use rib::{ExportRules, LocRib, LogIndex, Merged, Pin, PolicyVersion, Span};
+use rib::{ExportRules, LocRib, LogIndex, Merged, Pin, PolicyVersion, Span, ToldDecisions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -53,6 +53,8 @@ enum Subject {
     Values {
         wanted: Vec<Pin>,
         known: Vec<Pin>,
+        /// The digest of the question before, if its piece has been merged. Otherwise no decision may be only named.
+        after: Option<u64>,
     },
     /// The text of a configuration, from this offset on.
     Rules(PolicyVersion, usize),
@@ -110,6 +112,8 @@ pub(super) struct Transfer {
     told: Vec<NewCopy>,
     /// From this index on the node has had the rules of every policy version in force.
     has_rules_from: Option<LogIndex>,
+    /// As a donor: the digest of each joiner's last question, and what that joiner has been sent.
+    joiners: BTreeMap<NodeId, (u64, ToldDecisions)>,
 }
 
 struct Job {
@@ -122,6 +126,8 @@ struct Job {
     text: Vec<u8>,
     state: State,
     timeouts: u32,
+    /// The digest of the last question, if its piece has been merged.
+    merged: Option<u64>,
 }
 
 enum State {
@@ -164,6 +170,7 @@ impl Transfer {
         let is_listed = |copy: &NewCopy| joining.clone().any(|it| it.copy == *copy);
         self.told.retain(is_listed);
         self.jobs.retain(|_, job| is_listed(&job.copy));
+        self.joiners.retain(|&it, _| node.view.is_joining(it));
         let Some(whole_from) = self.whole_from(&node.table.read(), node.rules) else {
             return;
         };
@@ -217,8 +224,18 @@ impl Transfer {
             }
             Message::Question(question) => {
                 let most_bytes = question.most_bytes.min(MOST_PIECE_BYTES);
-                let answer = answer_to(&question, most_bytes, donor)?;
-                return Some(encode(Message::Answer(question.digest(), answer)));
+                let (last, told) = self.joiners.entry(from).or_default();
+                match question.subject {
+                    Subject::Values {
+                        after: Some(it), ..
+                    } if it == *last => told.confirm(),
+                    // The question is a repeat.
+                    Subject::Values { after: Some(_), .. } => {}
+                    _ => *told = ToldDecisions::default(),
+                }
+                *last = question.digest();
+                let answer = answer_to(&question, most_bytes, donor, told)?;
+                return Some(encode(Message::Answer(*last, answer)));
             }
         };
         let job = self.jobs.get_mut(&from)?;
@@ -253,6 +270,7 @@ impl Job {
             text: Vec::new(),
             state: State::Idle,
             timeouts: 0,
+            merged: None,
         }
     }
 
@@ -330,7 +348,11 @@ impl Job {
             let most = most_bytes.div_ceil(BYTES_PER_PIN);
             let wanted = lowest(gaps.to_vec(), most);
             let known = table.views_near(&wanted, KNOWN_PER_PIN * most);
-            return Some(Subject::Values { wanted, known });
+            return Some(Subject::Values {
+                wanted,
+                known,
+                after: self.merged,
+            });
         }
         // The log has yet to bring the later ones.
         let is_here = |it: &mut PolicyVersion| {
@@ -349,9 +371,11 @@ impl Job {
                 // After a piece that has come too late, the same is missing, and is asked for again.
                 if let Some(piece) = piece {
                     let merged = node.table.write().merge_old_values(piece);
-                    if let Merged::Early = merged.expect("workers speak one version") {
-                        return State::Answered(question, answer);
-                    }
+                    self.merged = match merged.expect("workers speak one version") {
+                        Merged::Early => return State::Answered(question, answer),
+                        Merged::Done => Some(question.digest()),
+                        Merged::Late => None,
+                    };
                 }
             }
             Answer::Rules(piece, is_last) => {
@@ -412,6 +436,7 @@ fn answer_to(
     question: &Question,
     most_bytes: usize,
     (table, rules): (&LocRib, &ExportRules),
+    told: &mut ToldDecisions,
 ) -> Option<Answer> {
     if !table.is_ready() || table.changed() < question.base {
         return None;
@@ -420,8 +445,9 @@ fn answer_to(
         Subject::Values {
             ref wanted,
             ref known,
+            ..
         } => Answer::Values {
-            piece: table.write_old_values(wanted, known, most_bytes),
+            piece: table.write_old_values(wanted, known, most_bytes, told),
             forgotten: table.gaps(wanted.iter().copied()),
         },
         Subject::Rules(version, offset) => {

@@ -1,7 +1,7 @@
 //! Routes and their values in a form that names nothing of one node's, for a `copy` and a `transfer`.
 //!
 //! ```text
-//! routes: | count | (length, decision) ... | route ... |
+//! routes: | count | (length, decision) or (zero, name) ... | route ... |
 //! route:  | NLRI | home | flags | index, if DATED | level ..., unless ABSENT or SHED |
 //! level:  | number of its decision, with MORE if a fallback follows | payload | its index, if MORE |
 //! ```
@@ -11,7 +11,13 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
 
-use super::{page::Row, store::DecisionId, table::Table, values::Value};
+use super::{
+    page::Row,
+    store::DecisionId,
+    table::Table,
+    told::{Name, ToldDecisions},
+    values::Value,
+};
 use crate::{Decision, family::TableFormat, position::Home, routes::read_counted};
 
 const DATED: u8 = 1;
@@ -20,13 +26,22 @@ const SHED: u8 = 4;
 const MORE: u32 = 1 << 31;
 
 #[derive(Default)]
-pub(super) struct Writer {
+pub(super) struct Writer<'a> {
+    told: Option<&'a mut ToldDecisions>,
     numbers: HashMap<DecisionId, u32, FixedState>,
     decisions: Vec<u8>,
     routes: Vec<u8>,
 }
 
-impl Writer {
+impl<'a> Writer<'a> {
+    /// One that only names the decisions that its reader has been `told` before.
+    pub(super) fn after(told: &'a mut ToldDecisions) -> Writer<'a> {
+        Writer {
+            told: Some(told),
+            ..Writer::default()
+        }
+    }
+
     /// Adds a row with one of its values. What its `date` means is the caller's matter. Zero takes no room.
     pub(super) fn push<F: TableFormat>(
         &mut self,
@@ -49,9 +64,12 @@ impl Writer {
         for (id, payload) in table.levels(value) {
             let next = self.numbers.len() as u32;
             let number = *self.numbers.entry(id).or_insert_with(|| {
-                let bytes = table.decision(id).bytes();
+                let decision = table.decision(id);
+                let name = self.told.as_mut().and_then(|it| it.name(decision));
+                let bytes = name.map_or(decision.bytes(), |_| &[]);
                 self.decisions.extend((bytes.len() as u32).to_be_bytes());
                 self.decisions.extend_from_slice(bytes);
+                (self.decisions).extend(name.iter().flatten().flat_map(|it| it.to_be_bytes()));
                 next
             });
             let decided_at = links.next().map(|it| it.decided_at.0.to_be_bytes());
@@ -76,10 +94,15 @@ impl Writer {
 
 /// What a [`Writer`] wrote.
 pub(super) struct Routes<'a, F: TableFormat> {
-    decisions: Vec<Decision<'a>>,
+    decisions: Vec<Listed<'a>>,
     /// Each with the number of its decision, and when that replaced the next.
     levels: Vec<(usize, F::Payload, LogIndex)>,
     pub(super) all: Vec<Route<F>>,
+}
+
+enum Listed<'a> {
+    Whole(Decision<'a>),
+    Stored(DecisionId),
 }
 
 pub(super) struct Route<F: TableFormat> {
@@ -101,11 +124,19 @@ impl<F: TableFormat> Route<F> {
 }
 
 impl<'a, F: TableFormat> Routes<'a, F> {
-    pub(super) fn read(bytes: &'a [u8]) -> Option<Self> {
+    /// It must `find` each decision that is only named, and that must stay stored until [`Table::store_all`].
+    pub(super) fn read(
+        bytes: &'a [u8],
+        mut find: impl FnMut(Name) -> Option<DecisionId>,
+    ) -> Option<Self> {
         let (mut reader, mut levels, mut all) = (Reader::new(bytes), Vec::new(), Vec::new());
-        let decisions =
-            (0..reader.u32()?).map(|_| read_counted(&mut reader).and_then(Decision::from_bytes));
-        let decisions: Vec<_> = decisions.collect::<Result<_, _>>().ok()?;
+        let decisions = (0..reader.u32()?).map(|_| match read_counted(&mut reader).ok()? {
+            [] => {
+                find([reader.array()?, reader.array()?].map(u64::from_be_bytes)).map(Listed::Stored)
+            }
+            bytes => Decision::from_bytes(bytes).ok().map(Listed::Whole),
+        });
+        let decisions: Vec<_> = decisions.collect::<Option<_>>()?;
         let index_if = |is_there: bool, reader: &mut Reader<'_>| match is_there {
             true => reader.array().map(u64::from_be_bytes).map(LogIndex),
             false => Some(LogIndex(0)),
@@ -143,8 +174,17 @@ impl<F: TableFormat> Table<F> {
     /// Stores the value of each route, in order. The caller holds them.
     pub(super) fn store_all(&mut self, routes: &Routes<'_, F>) -> Vec<Value<F::Payload>> {
         let store = &self.values.decisions;
-        super::store::warm(routes.decisions.iter().map(|&it| store.touch_offset_of(it)));
-        let ids = Vec::from_iter(routes.decisions.iter().map(|&it| self.intern(it)));
+        super::store::warm(routes.decisions.iter().map(|it| match *it {
+            Listed::Whole(decision) => store.touch_offset_of(decision),
+            Listed::Stored(id) => store.touch_counts(id),
+        }));
+        let ids = Vec::from_iter(routes.decisions.iter().map(|it| match *it {
+            Listed::Whole(decision) => self.intern(decision),
+            Listed::Stored(id) => {
+                self.values.decisions.hold(id);
+                id
+            }
+        }));
         let values = &mut self.values;
         let stored = Vec::from_iter(routes.all.iter().map(|route| {
             let Some((&(number, payload, _), newer)) =

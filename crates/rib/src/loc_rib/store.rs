@@ -9,6 +9,7 @@ use std::{net::IpAddr, num::NonZeroU32};
 use hashbrown::HashTable;
 
 use super::accounts::{Account, AccountId, Accounts, ENTRY_BYTES};
+use super::told::{Name, name_of};
 pub(super) use crate::warm::{WARM_RUN, warm};
 use crate::{Decision, Weight, family::spread, limits::SPARE_VACANCIES, weight::is_oversized};
 
@@ -228,8 +229,8 @@ impl Default for Store {
     }
 }
 
-fn part_and_tag(decision: Decision<'_>) -> (usize, u32) {
-    let tag = decision.hash() as u32 & !FLAGS;
+fn part_and_tag(hash: u64) -> (usize, u32) {
+    let tag = hash as u32 & !FLAGS;
     (part_of(tag), tag)
 }
 
@@ -263,7 +264,7 @@ impl Store {
     /// Reads the memory that [`Store::intern`] most likely will.
     #[inline]
     pub(super) fn touch_offset_of(&self, decision: Decision<'_>) -> u8 {
-        let (part, tag) = part_and_tag(decision);
+        let (part, tag) = part_and_tag(decision.hash());
         let likely = self.index[part].iter_hash(spread(tag.into())).next();
         likely.map_or(0, |&id| self.touch(id))
     }
@@ -272,10 +273,16 @@ impl Store {
         self.stored.len() - self.vacant.len()
     }
 
+    pub(super) fn find(&self, name: Name) -> Option<DecisionId> {
+        let (part, tag) = part_and_tag(name[0]);
+        let found = self.index[part].find(spread(tag.into()), |&id| name_of(self.get(id)) == name);
+        found.copied()
+    }
+
     /// Finds or stores a decision. The caller must go on to hold it.
     #[inline]
     pub(super) fn intern(&mut self, decision: Decision<'_>) -> DecisionId {
-        let (part, tag) = part_and_tag(decision);
+        let (part, tag) = part_and_tag(decision.hash());
         let (index, stored) = (&mut self.index[part], &mut self.stored);
         let hash = spread(tag.into());
         if let Some(&id) = index.find(hash, |id| *stored[id.index()].bytes == *decision.bytes()) {

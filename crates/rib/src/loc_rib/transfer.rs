@@ -18,6 +18,7 @@ use super::{
     portable::{Route, Routes, Writer},
     skips::{Skip, Skips},
     table::Table,
+    told::ToldDecisions,
     values::Value,
 };
 use crate::{
@@ -122,10 +123,17 @@ impl<F: TableFormat> Table<F> {
         &self,
         [wanted, known]: [&[Pin]; 2],
         most_bytes: usize,
+        told: &mut ToldDecisions,
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        self.write_views([wanted, known], self.changed, most_bytes, out)
-            .map(drop)
+        self.write_views(
+            [wanted, known],
+            self.changed,
+            most_bytes,
+            Writer::after(told),
+            out,
+        )
+        .map(drop)
     }
 
     /// Takes the start of a view from the table that it has replaced. Returns how far that has been dealt with.
@@ -139,8 +147,13 @@ impl<F: TableFormat> Table<F> {
             return span.end;
         };
         let (wanted, mut bytes) = ([Pin { span: gap, ..pin }], Vec::new());
-        let Some(end) = former.write_views([&wanted, &[]], LogIndex(0), RECALLED_BYTES, &mut bytes)
-        else {
+        let Some(end) = former.write_views(
+            [&wanted, &[]],
+            LogIndex(0),
+            RECALLED_BYTES,
+            Writer::default(),
+            &mut bytes,
+        ) else {
             return (former.known.missing(gap, index)).map_or(gap.end, |it| it.end);
         };
         let has_skipped = self.changed > former.applied;
@@ -161,6 +174,7 @@ impl<F: TableFormat> Table<F> {
         [wanted, known]: [&[Pin]; 2],
         base: LogIndex,
         most_bytes: usize,
+        mut routes: Writer<'_>,
         out: &mut Vec<u8>,
     ) -> Option<Position> {
         let wanted = Vec::from_iter(wanted.iter().filter_map(|pin| {
@@ -171,7 +185,7 @@ impl<F: TableFormat> Table<F> {
         let (mut span, from) = (hull(&wanted)?, oldest(&wanted));
         (self.is_ready() && from > LogIndex(0)).then_some(())?;
         let mut covering = [&wanted, &known].map(|it| Covering::new(it));
-        let (mut routes, mut indexes, mut effort) = (Writer::default(), Vec::new(), 0);
+        let (mut indexes, mut effort) = (Vec::new(), 0);
         'pages: for page in self.pages(span) {
             if effort > PIECE_ENTRIES {
                 span.end = page.span.start;
@@ -228,11 +242,20 @@ impl<F: TableFormat> Table<F> {
     /// `has_skipped` says that routes may have changed between the writer's last index and this table's first.
     fn merge_views(&mut self, bytes: &[u8], has_skipped: bool) -> Result<Merged, Malformed> {
         let (head, rest): (Head, _) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
-        let routes = Routes::<F>::read(rest).filter(|it| it.all.len() == head.indexes.len());
-        let mut routes = routes.ok_or(Malformed)?;
         if !self.is_ready() || self.applied < head.base {
             return Ok(Merged::Early);
         }
+        let mut has_freed_one = false;
+        let routes = Routes::<F>::read(rest, |name| {
+            let found = self.values.decisions.find(name);
+            has_freed_one = found.is_none();
+            found
+        });
+        if has_freed_one {
+            return Ok(Merged::Late);
+        }
+        let routes = routes.filter(|it| it.all.len() == head.indexes.len());
+        let mut routes = routes.ok_or(Malformed)?;
         if has_skipped {
             self.retire_moved(&mut routes.all);
         }

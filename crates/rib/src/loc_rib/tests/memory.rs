@@ -163,6 +163,62 @@ fn the_store_gives_its_memory_back_though_its_last_decision_stays() {
     assert_eq!(table.get(aimed(many)).unwrap().bytes(), last);
 }
 
+fn copy_of(donor: &LocRib) -> LocRib {
+    let mut joiner = LocRib::skipping_to(donor.applied());
+    for shard in ShardId::all() {
+        assert_eq!(
+            joiner.merge_shard(shard, &donor.write_shard(shard)),
+            Ok(true)
+        );
+    }
+    joiner.mark_complete();
+    joiner
+}
+
+/// A donor whose 2,000 routes shared one decision of 4 KB in the view that is returned.
+fn with_one_long_old_decision() -> (LocRib, Pin) {
+    let mut donor = LocRib::default();
+    announce(&mut donor, 1, 0..2000, 4000);
+    let pin = Pin {
+        family: Family::Ipv6,
+        index: donor.changed(),
+        span: Span::ALL,
+    };
+    announce(&mut donor, 1, 0..2000, 100);
+    (donor, pin)
+}
+
+/// Bug 1081.
+#[test]
+fn a_decision_whose_routes_lie_in_many_pieces_is_sent_once() {
+    let (donor, pin) = with_one_long_old_decision();
+    let (mut joiner, mut told, mut bytes) = (copy_of(&donor), ToldDecisions::default(), 0);
+    while let wanted @ [_, ..] = &joiner.gaps([pin])[..] {
+        let piece = donor
+            .write_old_values(wanted, &[], 4096, &mut told)
+            .unwrap();
+        assert_eq!(joiner.merge_old_values(&piece), Ok(Merged::Done));
+        told.confirm();
+        bytes += piece.len();
+    }
+    assert_eq!(differences(&joiner, pin.index), (2000, 0));
+    assert!(bytes < 2000 * 50, "{bytes} bytes");
+}
+
+#[test]
+fn a_piece_that_names_a_decision_which_the_joiner_has_freed_is_late() {
+    let (donor, pin) = with_one_long_old_decision();
+    let (mut joiner, mut told) = (copy_of(&donor), ToldDecisions::default());
+    for outcome in [Merged::Done, Merged::Late] {
+        let piece = donor
+            .write_old_values(&[pin], &[], 4096, &mut told)
+            .unwrap();
+        assert_eq!(joiner.merge_old_values(&piece), Ok(outcome));
+        told.confirm();
+        rest(&mut joiner);
+    }
+}
+
 /// Bug 1081. A hundred peers stall one after another, and a joiner is told their views in ten lots.
 #[test]
 fn a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest() {
@@ -177,18 +233,16 @@ fn a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest(
         announce(&mut donor, 1, first..first + 10, 100);
     }
     let told_bytes = |lots: &[Vec<Pin>]| {
-        let (mut joiner, mut bytes) = (LocRib::skipping_to(donor.applied()), 0);
-        for shard in ShardId::all() {
-            assert_eq!(
-                joiner.merge_shard(shard, &donor.write_shard(shard)),
-                Ok(true)
-            );
-        }
-        joiner.mark_complete();
+        let (mut joiner, mut bytes) = (copy_of(&donor), 0);
         for lot in lots {
             while let wanted @ [_, ..] = &joiner.gaps(lot.clone())[..] {
                 let piece = donor
-                    .write_old_values(wanted, &joiner.views_near(wanted, 40), 1 << 20)
+                    .write_old_values(
+                        wanted,
+                        &joiner.views_near(wanted, 40),
+                        1 << 20,
+                        &mut ToldDecisions::default(),
+                    )
                     .unwrap();
                 assert_eq!(joiner.merge_old_values(&piece), Ok(Merged::Done));
                 bytes += piece.len();

@@ -60,6 +60,7 @@ struct Node {
     /// What is on its way to it.
     piece: Option<(ShardId, Bytes, Option<Key>)>,
     old_values: Option<Bytes>,
+    told: ToldDecisions,
 }
 
 struct World<'a> {
@@ -255,11 +256,18 @@ impl World<'_> {
     fn transfer(&mut self, node: usize, donor: usize, peer: usize) {
         if let Some(bytes) = self.nodes[node].old_values.take() {
             match self.nodes[node].table.merge_old_values(&bytes).unwrap() {
-                Merged::Done => self.meet("a transfer", 1),
-                Merged::Late => self.meet("a late transfer", 1),
+                Merged::Done => {
+                    self.nodes[node].told.confirm();
+                    self.meet("a transfer", 1)
+                }
+                Merged::Late => {
+                    self.nodes[node].told = ToldDecisions::default();
+                    self.meet("a late transfer", 1)
+                }
                 Merged::Early => return self.nodes[node].old_values = Some(bytes),
             }
         }
+        let mut told = std::mem::take(&mut self.nodes[node].told);
         let (table, donor) = (&self.nodes[node].table, &self.nodes[donor].table);
         let most_bytes = [300, 99_999, 99_999][self.random.random_range(0..3)];
         let (family, ranges) = (
@@ -275,7 +283,9 @@ impl World<'_> {
         }));
         wanted.retain(|it| table.is_ready() && it.index <= donor.changed());
         let known = table.views_near(&wanted, 8);
-        self.nodes[node].old_values = donor.write_old_values(&wanted, &known, most_bytes);
+        self.nodes[node].old_values =
+            donor.write_old_values(&wanted, &known, most_bytes, &mut told);
+        self.nodes[node].told = told;
     }
 
     /// All is given back once no peer holds anything old.

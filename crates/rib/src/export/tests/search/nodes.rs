@@ -82,13 +82,17 @@ impl Node {
 
     /// Gets from a session's owner all that it needs to serve that session. Returns false if it would have to ask again.
     pub(super) fn learn(&mut self, owner: &Node, holds: &Holds, piece_bytes: usize) -> bool {
+        let mut told = crate::ToldDecisions::default();
         loop {
+            told.confirm();
             let gaps = self.table.gaps(holds.pins());
             let Some(wanted) = gaps.chunk_by(|a, b| a.family == b.family).next() else {
                 break;
             };
             let known = self.table.views_near(wanted, 8);
-            let old = owner.table.write_old_values(wanted, &known, piece_bytes);
+            let old = owner
+                .table
+                .write_old_values(wanted, &known, piece_bytes, &mut told);
             if self.table.merge_old_values(&old.unwrap()).unwrap() != Merged::Done {
                 return false;
             }
