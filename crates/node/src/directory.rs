@@ -87,6 +87,8 @@ pub(crate) struct Allowance {
     pub(crate) is_overfull: bool,
     /// Much of that is output, so first tables wait until it has been read, or its readers closed.
     pub(crate) holds_first_tables: bool,
+    /// Old values fill their room on some node, so the peers that are announcing a table wait.
+    pub(crate) pauses_growth: bool,
 }
 
 pub(crate) struct Directory {
@@ -118,6 +120,7 @@ impl Directory {
                 capped_ranges: BTreeMap::new(),
                 is_overfull: false,
                 holds_first_tables: false,
+                pauses_growth: false,
             },
             config,
             has_changed: false,

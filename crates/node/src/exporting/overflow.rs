@@ -3,6 +3,7 @@
 //! Such a peer may be behind only because routes come and go faster than we can send them. Shedding its
 //! old values would make it pay for that. So the node holds [markers](crate::pacing) back until half of the
 //! room is free again: floods run out of credit, small changes go on, and the peers catch up.
+//! The least credit still adds thousands of routes a second for each peer, so those that announce a table are paused as well.
 //! Peers that are behind because their own windows or links are full are not waited for. They count as stalled from then on.
 
 use std::time::{Duration, Instant};
@@ -17,18 +18,19 @@ pub(super) struct Overflow {
 }
 
 impl Overflow {
-    /// A joiner must fetch all those values before it counts as a standby, so floods wait sooner if the cluster `has_joiners`.
+    /// A joiner must fetch all those values before it counts as a standby, so floods wait sooner while the cluster has one:
+    /// from a quarter of the room on, or from `joiner_bytes` if those are less.
     pub(super) fn review(
         &mut self,
         bytes: usize,
         room_bytes: usize,
-        has_joiners: bool,
+        joiner_bytes: Option<usize>,
         now: Instant,
     ) {
         let exceeds = |room_bytes, did| bytes > room_bytes || did && bytes > room_bytes / 2;
         self.is_full = exceeds(room_bytes, self.is_full);
-        self.stops_floods =
-            self.is_full || has_joiners && exceeds(room_bytes / 4, self.stops_floods);
+        let delays_joiners = |it: usize| exceeds(it.min(room_bytes / 4), self.stops_floods);
+        self.stops_floods = self.is_full || joiner_bytes.is_some_and(delays_joiners);
         if self.is_full {
             if !self.is_recent(now) {
                 tracing::warn!(
@@ -54,7 +56,7 @@ fn floods_wait_until_half_of_the_room_is_free_and_that_is_remembered_for_a_minut
     let (mut overflow, start) = (Overflow::default(), Instant::now());
     let states = [(0, 100), (1, 101), (20, 51), (21, 50), (79, 99), (80, 99)].map(|(s, bytes)| {
         let now = start + Duration::from_secs(s);
-        overflow.review(bytes, 100, false, now);
+        overflow.review(bytes, 100, None, now);
         [overflow.stops_floods(), overflow.is_recent(now)].map(u8::from)
     });
     assert_eq!(states, [[0, 0], [1, 1], [1, 1], [0, 1], [0, 1], [0, 0]]);
@@ -69,10 +71,18 @@ fn a_joiner_stops_floods_sooner_and_has_no_reader_shed() {
         (99, true, true),
         (99, false, false),
     ] {
-        overflow.review(bytes, 100, has_joiners, now);
+        overflow.review(bytes, 100, has_joiners.then_some(100), now);
         assert_eq!(
             (overflow.stops_floods(), overflow.is_recent(now)),
             (stops, false)
         );
     }
+}
+
+/// Bug 497. By then routes have grown so far that the copies take a minute.
+#[test]
+fn a_joiner_does_not_wait_until_a_quarter_of_a_large_room_is_full() {
+    let mut overflow = Overflow::default();
+    overflow.review(6, 100, Some(5), Instant::now());
+    assert!(overflow.stops_floods());
 }

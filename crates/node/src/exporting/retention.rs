@@ -69,7 +69,7 @@ impl Retention {
         &mut self,
         (table, rules): (&mut LocRib, &mut ExportRules),
         (transfer, groups): (&Transfer, usize),
-        view: &View,
+        (view, resident_bytes): (&View, usize),
         now: Instant,
     ) {
         self.next_review = Some(now + REVIEW_INTERVAL);
@@ -106,8 +106,8 @@ impl Retention {
         let has_joiners = view.map.slots.iter().any(|it| !it.joiners.is_empty());
         (self.overflow).review(
             prompt_bytes,
-            room_bytes.max(most_bytes / 2),
-            has_joiners,
+            budget.prompt_bytes_at(room_bytes.max(most_bytes / 2), resident_bytes),
+            has_joiners.then_some(budget.total_bytes / 64),
             now,
         );
         let overdraft_bytes = budget.total_bytes / 2;

@@ -45,6 +45,9 @@ const REVIEWS_PER_NOTE: usize = 16;
 /// Standbys that memory had no room for are not read again sooner, or a peer could keep that going.
 const STANDBY_BACKOFF: Duration = Duration::from_secs(30);
 
+/// A node that wants growth paused says so at every tick.
+const PAUSED_FOR: Duration = Duration::from_secs(1);
+
 const ALLOWED_PER_MESSAGE: usize = 1024;
 
 pub(crate) struct Memory {
@@ -57,6 +60,8 @@ pub(crate) struct Memory {
     pub(crate) closed_ranges: ClosedRanges,
     /// Floods wait, as old values have outgrown their room.
     pub(crate) overflows: bool,
+    /// When some node last said that its own have.
+    paused_at: Option<Instant>,
     /// What the sessions' output took at the last review.
     output_bytes: usize,
     evictions: BTreeMap<IpAddr, Eviction>,
@@ -108,6 +113,7 @@ impl Memory {
             capped_ranges: CappedRanges::default(),
             closed_ranges: ClosedRanges::default(),
             overflows: false,
+            paused_at: None,
             output_bytes: 0,
             evictions: BTreeMap::new(),
             tenure: None,
@@ -127,6 +133,10 @@ impl Memory {
         self.usages[group] = usage;
     }
 
+    pub(crate) fn handle_pause(&mut self, now: Instant) {
+        self.paused_at = Some(now);
+    }
+
     /// Whether a review cannot wait for the next tick. Import policy and rankings can make megabytes
     /// of a few bytes of input.
     pub(crate) fn is_due(&self, shards: &Shards, table: &LocRib, view: &View) -> bool {
@@ -144,6 +154,9 @@ impl Memory {
             let cap = Feed::CapRange(range, most.copied().max().unwrap_or(0));
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &cap));
         }
+        if self.overflows {
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::PauseGrowth));
+        }
         let is_overfull = self.stats.routes_bytes() as usize > view.budget.most_routes_bytes();
         Allowance {
             sessions: ranges::most_sessions(room_bytes, view.map.in_service().count()),
@@ -152,6 +165,7 @@ impl Memory {
             is_overfull,
             // Slow readers may keep an eighth for good, and must not keep a newcomer waiting with that.
             holds_first_tables: is_overfull && self.output_bytes > room_bytes / 4,
+            pauses_growth: self.paused_at.is_some_and(|at| now < at + PAUSED_FOR),
         }
     }
 

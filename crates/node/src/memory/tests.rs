@@ -470,7 +470,7 @@ fn the_windows_of_many_peers_that_flood_stay_within_their_share() {
     (0..99).for_each(|_| slots.insert(taken_over(Vec::new(), now)));
     let (mut windows, mut turns) = (Windows::default(), [0; 100]);
     for round in 0..12 {
-        windows.share(slots, SHARE_BYTES);
+        windows.share(slots, SHARE_BYTES, Instant::now());
         let allowed = Vec::from_iter(
             slots
                 .sessions()

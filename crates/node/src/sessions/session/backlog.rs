@@ -74,9 +74,13 @@ impl Backlog {
         self.latest[0].div_ceil(self.latest[1].max(1))
     }
 
+    pub(super) fn is_announcing_a_table(&self) -> bool {
+        self.trend >= NEW_ROUTES
+    }
+
     /// Whether the peer is announcing, withdrawing or replacing a table.
     pub(super) fn is_large(&self) -> bool {
-        self.trend >= NEW_ROUTES || self.trend <= -WITHDRAWALS || self.replaced >= REPLACEMENTS
+        self.is_announcing_a_table() || self.trend <= -WITHDRAWALS || self.replaced >= REPLACEMENTS
     }
 
     /// Whether the UPDATE that ends at `offset` is part of a flood.

@@ -150,5 +150,6 @@ impl Session {
             && self.bfd.is_none()
             && self.peer.as_ref().is_some_and(|it| it.group.bfd.is_none())
             && !self.fsm.is_held
+            && !self.transport.window.is_paused()
     }
 }

@@ -31,6 +31,7 @@ struct Flood {
     /// The ACK and the end of the window in each of our segments, with when it arrives.
     on_the_way: VecDeque<(Instant, u64, u64)>,
     is_alive: bool,
+    pauses_growth: bool,
     mss: u64,
     sent: u64,
     window_end: u64,
@@ -65,6 +66,7 @@ impl Flood {
             marker: Marker::default(),
             on_the_way: VecDeque::new(),
             is_alive: true,
+            pauses_growth: false,
             mss,
             sent: 0,
             window_end: 2 * MSS,
@@ -123,6 +125,7 @@ impl Flood {
         }
         if now >= self.last_tick + TICK {
             let previous = std::mem::replace(&mut self.last_tick, now);
+            session.follow_pause(self.pauses_growth, now);
             session.set_window(Some(session.transport.useful_window_bytes()));
             session.handle_tick(Tick { previous, now });
         }
@@ -163,6 +166,24 @@ fn a_paced_peers_bytes_never_wait_so_long_that_it_would_resend_too_late() {
         let bytes = flood.run(Duration::from_secs(3));
         assert!((50_000..200_000).contains(&bytes), "it is paced: {bytes}");
         assert!(!flood.session.fsm.has_ended());
+    }
+}
+
+/// Bug 497.
+#[test]
+fn a_pause_of_growth_leaves_a_table_a_trickle_and_ends_no_session() {
+    for (growth, is_paused) in [(1000, true), (-8000, false), (0, false)] {
+        let mut flood = Flood::slowed_down(0);
+        let backlog = &mut flood.session.reader.progress.backlog;
+        backlog.note_update(8000, growth);
+        backlog.note_size(32_000, 8000);
+        flood.pauses_growth = true;
+        flood.run(Duration::from_secs(20));
+        let bytes = flood.run(Duration::from_secs(10));
+        assert_eq!((18 * MSS..=22 * MSS).contains(&bytes), is_paused, "{bytes}");
+        assert!(!flood.session.fsm.has_ended());
+        flood.pauses_growth = false;
+        assert!(flood.run(Duration::from_secs(3)) > 50_000);
     }
 }
 

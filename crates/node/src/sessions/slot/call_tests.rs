@@ -391,7 +391,7 @@ fn a_peer_that_is_ceased_with_much_left_to_send_gets_its_fin_through() {
         call.peer.commit_peer_fin();
         let slots = call.worker.slots();
         slots.review();
-        crate::sessions::usage::Windows::default().share(slots, 1 << 20);
+        crate::sessions::usage::Windows::default().share(slots, 1 << 20, Instant::now());
     }
     assert!(call.peer.is_finished());
     assert_eq!(call.worker.slots().sessions().count(), 0);
