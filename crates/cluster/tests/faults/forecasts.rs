@@ -314,9 +314,12 @@ fn check_undrain(world: &mut World, node: usize) -> Result<(), Refusal> {
 
 #[test]
 fn any_node_of_a_new_zone_may_be_the_first_to_start() {
+    let world = &mut full_in_zones("aaaaaa");
+    assert_refused(check_zones(world, "aaaaaabbbbbb", false), "is the first");
+    assert_eq!(check_zones(world, "aaaaaabbbbbb", true), Ok(()));
+
     let world = &mut full_in_zones("aaabbb");
-    assert_refused(check_zones(world, "aaabbbccc", false), "n6 is the first");
-    assert_eq!(check_zones(world, "aaabbbccc", true), Ok(()));
+    assert_eq!(check_zones(world, "aaabbbccc", false), Ok(()));
     assert_eq!(check_zones(world, "aaabbbaba", false), Ok(()));
 
     let mut settings = zoned("aaabbbc");
@@ -375,13 +378,35 @@ fn nodes_that_are_short_of_memory_can_have_a_drained_one_back() {
 
 #[test]
 fn a_zone_in_which_no_node_works_is_judged_like_a_new_one() {
-    let world = &mut full_in_zones("aaabbbccc");
-    assert_eq!(check_zones(world, "aaabbbcccc", false), Ok(()));
-    (6..9).for_each(|node| world.kill(node));
+    let world = &mut full_in_zones("aaaaabbbb");
+    assert_eq!(check_zones(world, "aaaaabbbbb", false), Ok(()));
+    (5..9).for_each(|node| world.kill(node));
     world.run(ms(20_000));
-    assert_refused(check_zones(world, "aaabbbcccc", false), "the first");
-    assert_eq!(check_zones(world, "aaabbbccca", false), Ok(()));
-    assert_eq!(check_zones(world, "aaabbbccc", false), Ok(()));
+    assert_refused(check_zones(world, "aaaaabbbbb", false), "the first");
+    assert_eq!(check_zones(world, "aaaaabbbba", false), Ok(()));
+    assert_eq!(check_zones(world, "aaaaabbbb", false), Ok(()));
+}
+
+/// Bug 419.
+#[test]
+fn the_last_node_of_a_third_zone_holds_only_its_share_and_each_slot_is_in_two_zones() {
+    for dead in [[6, 7], [7, 8], [0, 2], [3, 5]] {
+        let world = &mut full_in_zones("aaabbbccc");
+        for node in dead {
+            world.kill(node);
+            world.settle();
+        }
+        let map = world.map(1);
+        for node in map.in_service() {
+            let held = (map.slots.iter()).filter(|it| it.copies().any(|it| it == node));
+            let percent = 100 * held.count() / map.slots.len();
+            assert!(percent < 70, "{percent}% without {dead:?}");
+        }
+        for slot in &map.slots {
+            let zone = |node| (0..9).position(|it| id(it) == node).map(|it| it / 3);
+            assert!(BTreeSet::from_iter(slot.copies().map(zone)).len() >= 2);
+        }
+    }
 }
 
 #[test]

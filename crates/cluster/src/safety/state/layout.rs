@@ -65,7 +65,10 @@ impl Layout {
         if active.is_empty() {
             active = map.in_service().map(|node| (node, None)).collect();
         }
-        let standbys = (0..active.len()).map(|at| (active[at].0, next_in_ring(&active, at)));
+        let count = |all: &[Zoned], zone| all.iter().filter(|it| it.1 == zone).count();
+        let is_depleted = |zone| 2 * count(&active, zone) < count(&ring, zone);
+        let standbys =
+            (0..active.len()).map(|at| (active[at].0, next_in_ring(&active, at, is_depleted)));
         let roles = active.iter().map(|&(node, _)| (node, map.role(node)));
         let layout = Layout {
             ring: ring.iter().map(|&(node, _)| node).collect(),
@@ -200,13 +203,23 @@ pub(super) fn ring(settings: &Settings) -> Vec<Zoned<'_>> {
 }
 
 /// The nodes after `at`, passing over those in a zone that has a copy while there are others.
-fn next_in_ring(ring: &[Zoned], at: usize) -> Vec<NodeId> {
+///
+/// Two zones are enough to outlast the loss of one. So the third copy is not sought in a zone that
+/// `is_depleted`, whose last nodes would otherwise need the memory for every session.
+fn next_in_ring<'a>(
+    ring: &[Zoned<'a>],
+    at: usize,
+    is_depleted: impl Fn(Option<&'a str>) -> bool,
+) -> Vec<NodeId> {
     let mut rest: Vec<Zoned> = ring[at + 1..].iter().chain(&ring[..at]).copied().collect();
     let mut chosen = vec![ring[at]];
     while chosen.len() <= STANDBYS && !rest.is_empty() {
         let is_new =
-            |(_, zone): &Zoned| zone.is_none() || chosen.iter().all(|(_, used)| used != zone);
-        let next = rest.iter().position(is_new).unwrap_or(0);
+            |zone: Option<&str>| zone.is_none() || chosen.iter().all(|&(_, used)| used != zone);
+        let is_sought = |&(_, zone): &Zoned<'a>| {
+            is_new(zone) && (chosen.len() == 1 || zone.is_none() || !is_depleted(zone))
+        };
+        let next = rest.iter().position(is_sought).unwrap_or(0);
         chosen.push(rest.remove(next));
     }
     chosen[1..].iter().map(|&(node, _)| node).collect()
