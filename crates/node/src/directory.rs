@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use cluster::{SLOTS, SlotId, slot_of};
+use cluster::{Content, Map, SLOTS, SlotId, slot_of};
 use config::Config;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -195,6 +195,12 @@ impl Directory {
     pub(crate) fn has_flows(&self, is_ipv4: bool) -> bool {
         let mut flows = self.listings.iter().flat_map(|it| it.flows.keys());
         flows.any(|it| it.remote.is_ipv4() == is_ipv4)
+    }
+
+    /// Whether every slot that may have sessions has been listed. A node that has just started knows of none.
+    pub(crate) fn is_complete(&self, map: &Map) -> bool {
+        (map.slots.iter().zip(&self.listings))
+            .all(|(slot, listing)| slot.content == Content::Nothing || listing.cookie_key.is_some())
     }
 
     pub(crate) fn is_connected(&self, peer: IpAddr) -> bool {

@@ -191,6 +191,27 @@ fn the_last_rack_stays_until_the_route_of_another_has_crossed_the_fabric() {
     world.wait("its exit", ms(10_000), |it| it.status(0).drained);
 }
 
+/// Bug 1385. The log still has what the node said of its route before it crashed.
+#[test]
+fn a_stop_that_waits_does_not_count_on_the_route_of_a_node_that_has_just_returned() {
+    let mut world = World::new(3, 1385);
+    (world.file.doors, world.has_routes) = (0, true);
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    world.process(2).worker.health.evidence.route_is_new = true;
+    world.crash(1);
+    world.run(ms(2000));
+    world.change(0, Change::Leave).unwrap();
+    world.start(1);
+    world.process(1).worker.health.evidence.route_is_new = true;
+    for _ in 0..5000 {
+        world.run(ms(1));
+        assert_eq!(world.map(2).state(id(0)), NodeState::Up);
+    }
+    world.process(1).worker.health.evidence.route_is_new = false;
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
 fn racks(seed: u64) -> World {
     let mut world = World::new(3, seed);
     world.file.doors = 0;

@@ -46,7 +46,7 @@ impl Health {
             peer_paths: [PeerPath::NoCarrier; 2],
             probes_pass: [None; 2],
             failover_helped: [false; 2],
-            new_routes: [false; 2],
+            new_routes: [true; 2],
             failed_at: [now; 2],
             sessions: BTreeMap::new(),
         }

@@ -91,7 +91,7 @@ impl Grades {
             probed,
             trusted,
             failover_helped: evidence.failover_helped,
-            route_is_new: evidence.route_is_new,
+            route_is_new: evidence.route_is_new && !has_doors,
         }
     }
 }
@@ -142,6 +142,12 @@ impl Reports {
         }
         self.grades.retain(|node, _| map.nodes.contains_key(node));
         self.nodes.retain(|node, _| map.nodes.contains_key(node));
+    }
+
+    /// A node that enters service has yet to announce its routes, whatever it said in its last tenure.
+    pub(super) fn note_new_routes(&mut self, node: NodeId) {
+        let grades = self.grades.entry(node).or_insert([Grades::SOUND; 2]);
+        grades.iter_mut().for_each(|it| it.route_is_new = true);
     }
 
     pub(crate) fn grades(&self, node: NodeId) -> [Grades; 2] {
