@@ -36,6 +36,9 @@ pub struct Cluster {
     /// Added nodes that run, but count towards no majority yet, and so take no work.
     #[serde(default)]
     pub non_voters: Vec<String>,
+    /// Drained nodes that are "up" for now, as no other reaches the peers as well.
+    #[serde(default)]
+    pub last_resorts: Vec<String>,
     /// While there are any, a node that restarts may not rejoin, so no failure counts as tolerated.
     #[serde(default)]
     pub wrong_addresses: Vec<WrongAddress>,
@@ -172,6 +175,7 @@ pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) 
         non_voters: (map.settings.nodes.iter().map(|it| it.name.clone()))
             .filter(|it| has_run(it) && !status.voters.contains(it))
             .collect(),
+        last_resorts: Vec::from_iter(redundancy.last_resorts.iter().map(|&it| name_of(map, it))),
         wrong_addresses,
         nodes,
     }

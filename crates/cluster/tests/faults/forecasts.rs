@@ -121,6 +121,38 @@ fn a_drained_node_that_alone_reaches_the_peers_is_needed_and_no_failure_is_toler
     world.change(1, Change::Undrain(id(0))).unwrap();
 }
 
+/// Bug 439.
+#[test]
+fn a_drained_node_works_while_no_other_reaches_the_peers_unless_the_drain_was_forced() {
+    for doors in [0, 2] {
+        let mut world = World::new(3, 439);
+        (world.file.doors, world.has_routes) = (doors, true);
+        (0..3).for_each(|node| world.start(node));
+        world.settle();
+        world.change(0, Change::Drain(id(0))).unwrap();
+        let state_while = |world: &mut World, is_unheard, is_cut_off| {
+            for node in 1..3 {
+                let health = &mut world.process(node).worker.health;
+                (health.unheard, health.deaf) = (is_unheard, is_cut_off);
+            }
+            world.run(ms(15_000));
+            world.map(1).state(id(0))
+        };
+        assert_eq!(state_while(&mut world, true, false), NodeState::Drained);
+        assert_eq!(state_while(&mut world, false, true), NodeState::Up);
+        let (map, said) = (world.map(1), world.status(1).redundancy);
+        assert!(map.attracts_traffic(id(0)) && map.doors.iter().all(|&it| it == id(0)));
+        assert!(map.slots.iter().all(|it| it.owner == id(0)));
+        assert!(said.last_resorts.contains(&id(0)) && said.failures_tolerated == 0);
+        assert_refused(world.change(1, Change::Drain(id(0))), "sessions would end");
+        assert_refused(world.change(1, Change::Drain(id(1))), "no majority");
+        assert_eq!(state_while(&mut world, false, false), NodeState::Drained);
+        assert_eq!(state_while(&mut world, false, true), NodeState::Up);
+        force(&mut world, 1, Change::Drain(id(0))).unwrap();
+        assert_eq!(state_while(&mut world, false, true), NodeState::Drained);
+    }
+}
+
 /// Bug 286: the two that hear each other may be the ones beyond the cut.
 #[test]
 fn a_node_that_probes_blame_is_only_suspected_while_no_peer_answers_the_others() {

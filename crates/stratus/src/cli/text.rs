@@ -108,6 +108,11 @@ pub(super) fn summary(summary: &Summary) -> String {
             node.name
         );
     }
+    for node in &cluster.last_resorts {
+        text += &format!(
+            "Last resort: {node} is drained, but works until another node reaches the peers as well\n"
+        );
+    }
     for node in &cluster.non_voters {
         text += &format!(
             "No voter: {node} counts towards no majority, and takes no work, until it has saved the \

@@ -10,6 +10,8 @@
 //! A process that asks to leave goes through three stages. It *waits*, and serves on, while the
 //! others could not do without it. It *drains* while they could, and waits again if that changes.
 //! It is *released* once it holds nothing, and the leader has just heard from enough of the others.
+//!
+//! A drained node that still runs is the *last resort*: it works again while no other reaches the peers as well.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -33,12 +35,39 @@ impl State {
                 details.drained_by_operator || details.released || !configured.contains(&id);
             queue.extend(details.asked_to_leave.map(|asked| (asked, id)));
         }
+        for id in self.last_resorts(map) {
+            map.nodes.entry(id).and_modify(|it| it.draining = false);
+        }
         queue.sort();
         for (_, id) in queue {
             let can_go = self.can_spare(map, id, |other| map.tenure(other).is_some())
                 && self.harm_without(map, id, |_| true).is_none();
             map.nodes.entry(id).and_modify(|it| it.draining |= can_go);
         }
+    }
+
+    /// The drained nodes that are spared a proven fault which has cost every other node its ingress or its sessions.
+    fn last_resorts(&self, map: &Map) -> Vec<NodeId> {
+        // Any peer can cause an ingress failover, and a suspension says nothing of the path to the peers.
+        let proven_role = |node: &NodeId| match map.nodes[node].fault {
+            None | Some(Fault::Unheard | Fault::Unresponsive) => Role::Full,
+            Some(fault) => fault.role(),
+        };
+        let works = |&it: &NodeId| !map.is_draining(it) && map.role(it) < Role::Suspended;
+        let best = (map.in_service().filter(works).map(|it| proven_role(&it))).min();
+        let is_available = |node: &NodeId| {
+            let details = &self.details[node];
+            details.drained_by_operator
+                && !(details.drain_is_forced || details.released)
+                && map.settings.has_node(*node)
+        };
+        let better = map.in_service().filter(|it| Some(proven_role(it)) < best);
+        better.filter(is_available).collect()
+    }
+
+    /// Whether the vote of `node` can be counted on. The operator may stop a last resort at any time.
+    pub(super) fn stays(&self, map: &Map, node: NodeId) -> bool {
+        !map.is_draining(node) && !self.details[&node].drained_by_operator
     }
 
     /// The processes that have asked to leave, and hold nothing.
@@ -73,7 +102,7 @@ impl State {
     }
 
     fn can_spare(&self, map: &Map, node: NodeId, is_well: impl Fn(NodeId) -> bool) -> bool {
-        let stays = |other| other != node && !map.is_draining(other) && is_well(other);
+        let stays = |other| other != node && self.stays(map, other) && is_well(other);
         self.spare_votes(map, stays) >= 0
     }
 
@@ -96,7 +125,7 @@ impl State {
             let others = map.nodes.keys().copied().filter(|&other| other != node);
             return Some(format!(
                 "without {name} there would be no majority, and every session would end ({})",
-                absences(map, others, is_well)
+                self.absences(map, others, is_well)
             ));
         }
         let harm = (self.last_path(map, node)).or_else(|| self.harm_without(map, node, is_well))?;
@@ -104,7 +133,7 @@ impl State {
     }
 
     /// What would be lost with a drained `node` that reaches some peers better than all that take work.
-    /// It is given none, so no forecast misses it, but undraining it is then the remedy.
+    /// Unless it is a last resort it is given none, so no forecast misses it, but undraining it is then the remedy.
     fn last_path(&self, map: &Map, node: NodeId) -> Option<String> {
         map.tenure(node).filter(|_| map.is_draining(node))?;
         let best = |node, ip: usize| {
@@ -192,6 +221,9 @@ impl State {
             failures_tolerated: self
                 .harmless_failures(spare_votes.min(fewest_copies.saturating_sub(1))),
             needed: BTreeMap::from_iter(map.nodes.keys().filter_map(reason)),
+            last_resorts: (map.in_service())
+                .filter(|&it| !map.is_draining(it) && !self.stays(map, it))
+                .collect(),
             leaving: leaving.map(|(&node, _)| node).collect(),
             cut_off,
         }
@@ -268,30 +300,32 @@ impl State {
         };
         (0..most).take_while(holds).count()
     }
-}
 
-/// Says which of `nodes` cannot be counted on, and why.
-pub(super) fn absences(
-    map: &Map,
-    nodes: impl Iterator<Item = NodeId>,
-    is_well: impl Fn(NodeId) -> bool,
-) -> String {
-    let absence = |node| {
-        let why = match map.state(node) {
-            NodeState::Up if is_well(node) => return None,
-            NodeState::Up => "is stuck, or cut off from the peers",
-            NodeState::Down => "is down",
-            NodeState::Joining => "is still joining",
-            NodeState::Draining => "is draining",
-            NodeState::Drained => "is drained",
+    /// Says which of `nodes` cannot be counted on, and why.
+    pub(super) fn absences(
+        &self,
+        map: &Map,
+        nodes: impl Iterator<Item = NodeId>,
+        is_well: impl Fn(NodeId) -> bool,
+    ) -> String {
+        let absence = |node| {
+            let why = match map.state(node) {
+                NodeState::Up if !self.stays(map, node) => "is drained",
+                NodeState::Up if is_well(node) => return None,
+                NodeState::Up => "is stuck, or cut off from the peers",
+                NodeState::Down => "is down",
+                NodeState::Joining => "is still joining",
+                NodeState::Draining => "is draining",
+                NodeState::Drained => "is drained",
+            };
+            Some(format!("{} {why}", map.nodes.get(&node)?.name))
         };
-        Some(format!("{} {why}", map.nodes.get(&node)?.name))
-    };
-    let mut all: Vec<String> = nodes.filter_map(absence).collect();
-    all.sort();
-    match all.is_empty() {
-        true => "too few nodes are running".to_owned(),
-        false => all.join(", "),
+        let mut all: Vec<String> = nodes.filter_map(absence).collect();
+        all.sort();
+        match all.is_empty() {
+            true => "too few nodes are running".to_owned(),
+            false => all.join(", "),
+        }
     }
 }
 
@@ -304,6 +338,8 @@ pub struct Redundancy {
     pub failures_tolerated: usize,
     /// The nodes that the others cannot do without, each with the reason.
     pub needed: BTreeMap<NodeId, String>,
+    /// The drained nodes that work for now, as no other reaches the peers as well.
+    pub last_resorts: BTreeSet<NodeId>,
     /// The nodes whose process has asked to leave.
     pub leaving: BTreeSet<NodeId>,
     /// The nodes in service that reach the peers worse than another, whether or not a remedy helps.
