@@ -147,6 +147,8 @@ impl Layout {
         let stays = matches!(work, Work::Doors) && self.doors_stay;
         let share = match balance {
             Balance::Lazy => usize::MAX,
+            // Between two nodes a failover ends at once, so sharing out would undo it.
+            Balance::Even if stays && self.active.len() == 2 => usize::MAX,
             // One for each IP version.
             Balance::Even if stays => holders.len().div_ceil(everybody.len()).max(2),
             Balance::Even => holders.len().div_ceil(everybody.len()),
