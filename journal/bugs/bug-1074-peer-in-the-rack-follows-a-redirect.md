@@ -16,11 +16,20 @@ IPv6 should not be affected, as a redirect must name a link-local next hop, and 
 | --- | --- |
 | Have SIGTERM wait | It would wait until the host forgets, and a crash is not helped. |
 | A next hop that hosts cannot resolve | It takes another address for each node. |
-| Have a survivor send the redirect | It would have to forge the dead node's address. |
 
 **The test.** `a_peer_is_sent_back_once_it_has_bypassed_the_router_…`, and the case `peer_in_the_rack_follows_a_redirect`.
 
 **The cost.** Up to 40 small packets a second to a busy peer that has followed a redirect.
 
-**What is left.** A crash still strands the peer until the node runs again: `HOW=kill` failed in its one run, although the host pointed at the router just before.
-Probably the router redirected the peer's next segment before it had dropped the dead node's route, and then nobody is left to undo that. So the manual asks for redirects to be off.
+## A crash or a pause
+
+The router can redirect the peer's next segment before it has dropped the failed node's route, and that node cannot undo it. With `HOW=kill` that is a race, which one run of three lost. With `HOW=pause` the route stays until BFD fails, and both runs lost the session.
+
+**The fix.** A host takes a redirect only from its present first hop, so a survivor sends it in the failed node's name. A node by which peers of its own subnet come in tells the others its address and that subnet, once a second.
+When such a peer is silent while that node is out of service, the session's owner sends the redirect through the fabric, naming that node's router. A host that was not redirected ignores it.
+
+**The tests.** The case with `HOW=kill` and with `HOW=pause`.
+
+**The cost.** One more message between nodes. The peer is cut off until its owner finds it silent, which takes two of our retransmission timeouts.
+
+**What is left.** A fabric that filters by source address, or a stateful firewall on the host, drops that redirect. So the manual still asks for redirects to be off.

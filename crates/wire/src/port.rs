@@ -376,6 +376,17 @@ impl Port {
         ))
     }
 
+    /// The ICMP message that sends an IPv4 `peer` from the first of these `hops` towards `local` to the second.
+    pub fn redirect_from(&self, hops: [IpAddr; 2], local: IpAddr, peer: IpAddr) -> Option<Frame> {
+        let [IpAddr::V4(old), IpAddr::V4(new)] = hops else {
+            return None;
+        };
+        let hop = self.hop_to(self.neighbours.gateway_mac(peer)?);
+        let [_, of_no_socket] =
+            icmp::redirects(hop, [old, new], (local, 0).into(), (peer, 0).into(), 0);
+        Some(of_no_socket)
+    }
+
     fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Outgoing>, now: Instant) -> Option<Hop> {
         let (next_hop, ask) = self.neighbours.route(peer, now);
         if ask {

@@ -1,12 +1,20 @@
 //! Sends peers that the rack's router has redirected to this node back to that router (RFC 1122 section 3.2.2.2).
 //!
 //! A host keeps a redirect for minutes, so it would follow neither this node's withdrawal nor its death.
+//! It takes redirects only from its present first hop, so the others send them in the name of a node that has failed.
 //! IPv6 needs nothing: its redirects name only link-local next hops (RFC 4861 section 8.2), and we announce none.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::time::Instant;
 
+use cluster::NodeId;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::REPEAT_INTERVAL;
 use crate::rack_peers::Arrival;
+use crate::view::View;
 
 /// A redirect can be lost, and after a withdrawal no later segment may come to show that.
 const REPEATS_AT_WITHDRAWAL: u8 = 3;
@@ -16,6 +24,16 @@ pub(super) struct Redirects {
     /// The connected peers of this subnet whose segments have come to this node.
     peers: BTreeMap<IpAddr, Peer>,
     was_announcing: bool,
+    /// When the other nodes were last told of this one's subnet.
+    told_at: Option<Instant>,
+    subnets: BTreeMap<NodeId, Subnet>,
+}
+
+/// A node's IPv4 address in its rack, and the hosts that can be redirected to it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Subnet {
+    pub(super) own: IpAddr,
+    pub(super) hosts: IpNet,
 }
 
 struct Peer {
@@ -27,6 +45,35 @@ struct Peer {
 }
 
 impl Redirects {
+    /// Whether the other nodes are to be told of this one's [`Subnet`] now.
+    pub(super) fn is_subnet_due(&mut self, now: Instant) -> bool {
+        let is_due =
+            !self.peers.is_empty() && self.told_at.is_none_or(|at| now >= at + REPEAT_INTERVAL);
+        self.told_at = is_due.then_some(now).or(self.told_at);
+        is_due
+    }
+
+    pub(super) fn handle_subnet(&mut self, from: NodeId, subnet: Subnet, view: &View) {
+        self.subnets.insert(from, subnet);
+        self.subnets.retain(|it, _| view.map.nodes.contains_key(it));
+    }
+
+    /// The addresses of the failed nodes to which a silent `peer` may have been redirected, each with one of its routers.
+    pub(super) fn dead_ends(&self, peer: IpAddr, view: &View) -> Vec<[IpAddr; 2]> {
+        let mut all = Vec::new();
+        for node in &view.config.nodes {
+            let id = NodeId::of(&node.name);
+            if let Some(Subnet { own, hosts }) = self.subnets.get(&id)
+                && hosts.contains(&peer)
+                && view.map.tenure(id).is_none()
+            {
+                let routers = node.gateways.iter().filter(|it| hosts.contains(*it));
+                all.extend(routers.map(|&router| [*own, router]));
+            }
+        }
+        all
+    }
+
     pub(super) fn handle_arrivals(&mut self, arrivals: Vec<Arrival>) {
         for last in arrivals {
             let new = Peer {

@@ -7,6 +7,7 @@ use cluster::Tenure;
 use serde::{Deserialize, Serialize};
 
 use super::probes::{Notice, Report};
+use super::redirects::Subnet;
 
 /// `B` is a frame, with its virtio header.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub(crate) enum Relayed<B> {
     /// To the nodes whose ingress has failed over: this silent peer is heard now that it has.
     HeardElsewhere(IpAddr),
     Bfd(super::bfd::BfdMessage),
+    /// Peers of the sender's own subnet come in by it, and may be redirected to it.
+    Subnet(Subnet),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -50,6 +53,7 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Answered(peer) => (Relayed::Answered(peer), &[]),
             Relayed::Missing(peer) => (Relayed::Missing(peer), &[]),
             Relayed::Expiring(peer) => (Relayed::Expiring(peer), &[]),
+            Relayed::Subnet(subnet) => (Relayed::Subnet(subnet), &[]),
             Relayed::Bfd(message) => (Relayed::Bfd(message), &[]),
             Relayed::HeardElsewhere(peer) => (Relayed::HeardElsewhere(peer), &[]),
         };
@@ -72,6 +76,7 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Answered(peer), _) => Relayed::Answered(peer),
             (Relayed::Missing(peer), _) => Relayed::Missing(peer),
             (Relayed::Expiring(peer), _) => Relayed::Expiring(peer),
+            (Relayed::Subnet(subnet), _) => Relayed::Subnet(subnet),
             (Relayed::Bfd(message), _) => Relayed::Bfd(message),
             (Relayed::HeardElsewhere(peer), _) => Relayed::HeardElsewhere(peer),
         })

@@ -282,6 +282,15 @@ impl Door {
         (self.outgoing).extend(frames.into_iter().flatten().map(Outgoing::Frame));
     }
 
+    /// Tells `peer`, in the name of the first of these `hops` towards `service`, to use the second.
+    pub(crate) fn redirect_from(&mut self, hops: [IpAddr; 2], service: IpAddr, peer: IpAddr) {
+        (self.outgoing).extend(
+            self.port
+                .redirect_from(hops, service, peer)
+                .map(Outgoing::Frame),
+        );
+    }
+
     pub(crate) fn ask_for(&mut self, peer: IpAddr, now: Instant) {
         self.port.doubt_neighbour(peer, &mut self.outgoing, now);
     }
