@@ -63,3 +63,6 @@ In the one that is left, with three nodes, 16 doors, pretenders and a hold time 
 The 15 of the fourth row all had a hold time of 9 s, like those of [a peer that had been silent itself](bug-131-lone-peer-after-a-futile-trial.md#a-third-rack).
 
 **What is still open, in short.** Under `link`, with several doors to a node, if a node loses a peer's flow just as doors move, the wrong nodes can be tried first, and that session end. With a hold time of 3 s one wrong node can be enough; with 9 s it took doors that went to two nodes at once.
+
+**Why learning each peer's door would not close it.** That takes several earlier moves of single doors, which a new session has not seen, and the router may hash a flow anew at any time. Without them three nodes are equally suspect,
+and the third accusation is the one that [bug 131](bug-131-lone-peer-after-a-futile-trial.md#a-third-rack) shows to be a pretender's too.

@@ -31,3 +31,6 @@ Now, after eight terms without a leader, a node that can win stands only on its 
 other faults have shown, and its session's last copies end up outside. Those sessions end, and the rest are served. Only a longer wait before every remedy would avoid that.
 
 **Wrong guesses.** Insisting on the *largest* majority changed the choice under shared loss, and took a node out by chance where the old choice had not. A nominee that has links to no quorum was not the trouble.
+
+**Why no rule closes the rest.** When the first remedy is due, the faults that have shown fit several patterns, which need different majorities. The cluster must choose one, or stall until hold timers expire, and the copies that it leaves out go stale with the next commit.
+For any choice and any wait, a later fault can cut off those that it kept before new copies are whole. The same holds for [bug 812](bug-741-suspension-in-a-chain-of-cuts.md#bug-812-slower-cuts).

@@ -49,3 +49,8 @@ those nodes `Suspected`, says why, and counts no failure as harmless, and no nod
 It costs a needless `--force` if a node is really faulty while the only peer of an IP version is down. A lost carrier is certain, and raises no doubt. Where some peers still answer, and for the second or two until all have been called for, the wrong node is still called faulty.
 
 The tests are `a_node_that_probes_blame_is_only_suspected_…` and `filtered_trunk_blames_sound_node shown`.
+
+## Why there is no other way
+
+Under `link` a node has no IPv4 address of its own, so whatever the router sends back goes to the holder of an ingress address. ARP and IPv6 cross this trunk, and say nothing of IPv4.
+A sound node beyond a filtered trunk and a node whose own port is filtered therefore see the same, until one of them is given the ingress. That is trying the sides in turn, which was built three times.

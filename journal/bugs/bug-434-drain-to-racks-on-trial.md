@@ -19,3 +19,18 @@ All are told, since the peer may have tried two. Until a minute after its trial,
 
 **What is left.** Under `link` doors stay where they work, so a node is never tried again, and after the minute it counts as sound. We first meant to keep the evidence until the node had held a door again,
 but then one flapping client would have barred a drain for good. A restart forgets it too.
+
+## An attempt at the rest, which failed
+
+Under `link` a node [kept the evidence](../../experiments/ingress-searches.patch) while it held no ingress address. Three simulated nodes had two failovers, 30 s apart, and were asked 100 s later.
+
+| runs of 4 in which the last node may not leave | as it is | keeping the evidence |
+| --- | --- | --- |
+| two ports really drop the peers' packets | 0 | 3 |
+| the router twice drops them for 1.5 s | 0 | 0 |
+| for 2.5 s | 0 | 4 |
+| for 4 s | 0 | 2 |
+
+So two short outages of the router, however far apart, would make SIGTERM wait for ever on a sound cluster. The cluster sees the same in both stories: silence, a failover, and then answers.
+Only giving those nodes the ingress again tells them apart, and that is what the drain does. To undo the drain then, as for [bug 439](bug-439-drained-node-is-the-only-way.md), would come after the operator has been told
+that the node can be stopped, and would let any dead peer undrain a node. `late_drain_gives_ingress_to_a_deaf_port` is expected to fail.

@@ -6,15 +6,17 @@
 
 **The cause.** The detector counts a drained node as the better one, but the layout gives it work only if no other node is in service. `show cluster` took the remedy from the fault, and not from what could move.
 
-**The fix** is in part. `show cluster` now says that nothing has moved, and to undrain a node. Since [bug 440](bug-440-standbys-share-a-lossy-trunk.md) the drained node sends for the sessions, so the peers' hold timers do not run out. But it gets no door, so ours do.
+**The fix.** A drained node that still runs is the last resort (`State::last_resorts`). While a proven fault has cost every working node its ingress or its sessions, and spares the drained one, that counts as undrained.
+So the layout, the forecasts and SIGTERM need no case of their own. It drains again as soon as another node has its role back. `show cluster` says `Last resort`.
 
-The layout was not changed. All releases that link must compute it alike, and the operator has been told that a drained node can be stopped.
+- A silent peer brings no drained node back, as any peer can fall silent.
+- Its vote is not counted on for another departure, as the operator has been told that it can be stopped.
+- A forced drain holds, or nothing would let the last sound node go. That is not saved, so after a restart of the whole cluster it counts as unforced.
 
-**The test.** The case `drained_node_is_the_only_way` is expected to fail. It waits longer than it first did, as the sessions end later.
+While a drained node that is not brought back reaches some peers better than all that take work, no failure counts as harmless, and its removal or a second drain is refused (`State::last_path`).
 
-**The cost.** None.
+**The tests.** `a_drained_node_works_while_no_other_reaches_the_peers_…`, `a_drained_node_that_alone_reaches_the_peers_…`, and the case `drained_node_is_the_only_way`, also with `shown`.
 
-**The count.** While a drained node reaches some peers better than all that take work, no failure counts as harmless, and its removal or a second drain is refused (`State::last_path`).
-The tests are `a_drained_node_that_alone_reaches_the_peers_…`, and the case with `shown`.
+**The cost.** One more flag in the replicated state. The node takes its work back whether or not it has the memory for all of it.
 
-**What is left.** The sessions end unless the node is undrained in time. It still exits on SIGTERM, as it was told that it may.
+**Wrong guesses.** At first only the answers were put right, since all releases that link must compute the layout alike. To give the node only the ingress would have needed a second kind of draining in every forecast.

@@ -12,3 +12,6 @@ All eight IPv6 sessions ended, where none had. That is worse than a short wait. 
 **The test.** The case `silent_peer_lifts_the_damping` is expected to fail. The case `damped_node_is_the_only_way_for_ipv6` holds the other side against the next attempt.
 
 **The cost.** None.
+
+**Why a count would not do either.** The only IPv6 peer, dead, and the only IPv6 peer behind a cable that drops its TCP, give the same count and the same probes. Only the damped node's return tells them apart.
+So any rule that keeps the damping in the first story ends that session in the second.

@@ -21,3 +21,16 @@ In another full run at `9461f3a0` they took 11 s.
 | `upkeep-five`, at `3c36780e` | P7: a node had not left after a minute | For 45 s it was needed for the majority, as joins took over 20 s each. It then drained for 15 s, until it was killed. The watchdog said nothing. |
 
 At `9461f3a0` all three parts passed once the load had eased, each in under two minutes.
+
+## An attempt, which failed
+
+A node whose steering had missed two ticks [reported no silent peer](../../experiments/ingress-searches.patch) for the next 1.5 s. In the simulator all three nodes waited up to 50, 150 or 300 ms for each turn,
+under `link` and `routed`, with hold times of 3 and 9 s.
+
+| of 72 runs each | as it is | with that rule |
+| --- | --- | --- |
+| no other fault: failovers | 0 | 0 |
+| one port drops the peers' packets: runs that lose a session | 9 | 24 |
+
+So starvation alone moves no ingress address there, and the rule only keeps real faults from their remedy. A node that drops packets itself is like a port that does: to spare it would keep the peers' packets where they are lost.
+The simulator has no kernel queues, so it cannot show the flood's part.

@@ -17,3 +17,6 @@ cluster that is down when the new one forms. That looks just like the loss after
 
 **Wrong guesses.** To ask by ARP. A router with proxy ARP would then bar every recovery, and a node does not hear questions from its own interface.
 To have the node exit: after a failed first save, it would take its own cluster for another.
+
+**Why the rest stays.** `NO_PINGS=1` shows it, and is expected to fail. A serving cluster answers a stranger nothing but pings (P6), and 0.2.0 cannot be taught more. The rack's router need not send a node any route.
+So behind such a filter, as while the other cluster is down, a new node sees just what it sees where there is none. To wait or refuse then would bar every first start and every recovery.

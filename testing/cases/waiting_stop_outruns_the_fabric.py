@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""Bug 1075, what is left. All three nodes get SIGTERM at once, and each is started again as soon as it has exited.
+"""Bug 1385. All three nodes get SIGTERM at once, and each is started again as soon as it has exited.
 
 The racks' routers hold announcements back for 30 s. The last node, whose stop is already waiting, leaves the moment that
 the second has joined. The spine then has no route to the service address, and sessions end.
 
 Promises: G29 (any order, any speed), and routed.md: drains and restarts allow for an interval of up to 30 s.
-Cause (read): `tick` in crates/node/src/steering/mod.rs reports a route as new only if the door's directory has flows, and
-crates/node/src/loc_rib/health.rs starts with "not new". A process that has just started has not heard of any flow yet.
 CONTROL=1: the last node gets its SIGTERM a second after the cluster is redundant again.
 """
 

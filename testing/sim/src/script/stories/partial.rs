@@ -362,7 +362,7 @@ fn a_door_that_does_not_get_one_peers_packets_moves() {
 }
 
 /// Two for each of three nodes, and a peer for each door.
-fn many_doors(plan: &mut Plan) {
+pub(super) fn many_doors(plan: &mut Plan) {
     plan.doors = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
     while plan.peers.len() < plan.doors.len() {
         let mut more = plan.peers[3];
