@@ -4,6 +4,7 @@
 //! ranges that keep its next filter of route targets waiting.
 
 use ids::LogIndex;
+use smallvec::SmallVec;
 
 use super::{
     holds::{Owed, View},
@@ -75,22 +76,35 @@ impl Pull<'_> {
         }
     }
 
-    /// Sends the homes of the latest bursts that a slow first table or refresh has yet to reach.
-    pub(super) fn overtake_with_bursts(&mut self, lane: &mut Lane<'_>, had_bytes: usize) {
-        let source = lane.source;
-        for burst in &source.recent().bursts {
+    /// Sends the homes of the latest bursts that a slow first table or refresh has yet to reach, the newest first.
+    /// A small table's own load is such a burst too. So they take the backlog's room, and none from small changes.
+    pub(super) fn begin_with_bursts(&mut self, lane: &mut Lane<'_>) {
+        let bursts = &lane.source.recent().bursts;
+        if bursts.is_empty() || !self.is_calm(lane) {
+            return;
+        }
+        for burst in (bursts.chunk_by(|a, b| a.noted_at == b.noted_at).rev()).flatten() {
             let (ranges, span) = (&lane.holds.ranges, burst.home.span());
             let is_unsent = |it: View| (it.is_empty() || it.is_stale) && it.index < burst.index;
             // Single changes keep half of the ranges. Those that they have taken inside a home are joined again.
             let has_ranges =
                 ranges.len() < self.limits.most_ranges / 2 || ranges.within(span).count() > 2;
-            if !has_ranges || !ranges.within(span).any(|it| is_unsent(it.1)) {
+            let views = ranges.within(span).map(|it| it.1);
+            let mut unsent = SmallVec::from_iter(views.filter(|&it| is_unsent(it)));
+            if !has_ranges || unsent.is_empty() {
                 continue;
             }
-            if !self.steps.has_work_to_spare() || !self.has_room_for_small_changes(had_bytes) {
+            if !self.steps.has_work_to_spare() || !self.has_room() {
                 return;
             }
-            self.advance_all(lane, span);
+            let had_bytes = self.tally.sent_bytes;
+            unsent.dedup();
+            self.advance_each(lane, unsent, span);
+            // The rest joins its ranges. That comes last, or churn there could keep the table from ending.
+            if self.has_room() {
+                self.advance_all(lane, span);
+            }
+            self.leave_room_for_a_like_step(had_bytes);
         }
     }
 

@@ -140,16 +140,16 @@ impl Pull<'_> {
         }
         // Whatever small changes have taken, the backlog gets its room.
         (self.tally.sent_bytes, self.tally.pinned_bytes) = (0, 0);
+        if self.pace.is_slow {
+            (backlogs.iter_mut()).for_each(|it| self.begin_with_bursts(&mut it.lane));
+        }
         backlogs.sort_by_key(|it| it.views.last().map(|view| view.turn()));
         while self.has_room() && backlogs.iter().any(|it| !it.views.is_empty()) {
             for backlog in &mut backlogs {
                 if self.has_room() {
                     let had_bytes = self.tally.sent_bytes;
                     self.send_bulk(backlog);
-                    // The next step may be as long, and a peer that stalls keeps all that it was given.
-                    let last_bytes = self.tally.sent_bytes - had_bytes;
-                    let room_bytes = self.pace.step_bytes.saturating_sub(last_bytes);
-                    self.pace.room_bytes = self.pace.room_bytes.min(room_bytes);
+                    self.leave_room_for_a_like_step(had_bytes);
                 }
             }
         }
@@ -157,6 +157,13 @@ impl Pull<'_> {
             self.finish(lane);
             self.tally.has_backlog |= lane.holds.ranges.len() > 1;
         }
+    }
+
+    /// The next step may be as long as that since `had_bytes`, and a peer that stalls keeps all that it was given.
+    pub(super) fn leave_room_for_a_like_step(&mut self, had_bytes: usize) {
+        let last_bytes = self.tally.sent_bytes - had_bytes;
+        let room_bytes = self.pace.step_bytes.saturating_sub(last_bytes);
+        self.pace.room_bytes = self.pace.room_bytes.min(room_bytes);
     }
 
     fn finish(&mut self, lane: &mut Lane<'_>) {
@@ -232,9 +239,6 @@ impl Pull<'_> {
                 self.advance(lane, &past, Span::ALL);
             }
             self.overtake(lane, [oldest, newest], had_bytes);
-            if self.pace.is_slow {
-                self.overtake_with_bursts(lane, had_bytes);
-            }
         }
         if is_hastened {
             self.pace.step_bytes = self.pace.step_bytes.min(HASTENED_STEP_BYTES);
@@ -262,7 +266,12 @@ impl Pull<'_> {
         }
     }
 
-    fn advance_each(&mut self, lane: &mut Lane<'_>, views: SmallVec<[View; 2]>, span: Span) {
+    pub(super) fn advance_each(
+        &mut self,
+        lane: &mut Lane<'_>,
+        views: SmallVec<[View; 2]>,
+        span: Span,
+    ) {
         let had_bytes = self.tally.sent_bytes;
         for view in views {
             let past = self.past(lane, view);

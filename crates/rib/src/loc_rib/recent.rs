@@ -42,7 +42,8 @@ pub(crate) struct Burst {
     pub(crate) home: Home,
     /// That of its last change there.
     pub(crate) index: LogIndex,
-    noted_at: u64,
+    /// Equal for the homes of one burst.
+    pub(crate) noted_at: u64,
 }
 
 impl Recent {

@@ -350,7 +350,7 @@ fn burst_overtakes(origins: u32, is_refresh: bool) -> bool {
     bench.tidy(&[&peer]);
     bench.decide((4000..4020).map(|n| (prefix(n), path(SOURCE, 5000 + n % origins, 1))));
     bench.tidy(&[&peer]);
-    (0..2).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
     let has_all = (4000..4020).all(|n| peer.med(prefix(n)) == Some(1));
     bench.drain(&mut peer);
     has_all
