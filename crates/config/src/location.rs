@@ -20,6 +20,17 @@ use crate::{AddPath, Group, Igp, LocationId, MOST_PATHS};
 /// A decision counts its locations in one byte.
 const MOST_LOCATIONS: usize = 1000;
 
+/// Names the costs that are learned from some `routers`. They also depend on the reflector's `own`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RootId(u64);
+
+impl RootId {
+    /// The same in every configuration that has those.
+    pub fn of(own: &[IpAddr], routers: &[IpAddr]) -> RootId {
+        RootId(crate::fingerprint(&(own, routers)))
+    }
+}
+
 /// A point in the network from which IGP costs are counted.
 #[derive(Clone, Debug)]
 pub struct Location {
@@ -29,6 +40,8 @@ pub struct Location {
     pub name: String,
     /// Learned costs are counted from the first of these that is in the IGP. Without any, none are learned.
     pub routers: Vec<IpAddr>,
+    /// The names of its learned costs, and of those of `[igp]`.
+    pub root_ids: [RootId; 2],
     /// The cost of each next hop from here, unless it is learned.
     pub igp: Igp,
     /// The most paths to a prefix that any of its groups is sent.
@@ -107,10 +120,13 @@ pub(crate) fn locations(
             }
             let here = groups.iter().filter(|group| group.location == id);
             let depth = here.filter_map(|group| group.add_path.send).max();
+            let [listed, own] =
+                [routers, &written.routers].map(|it| it.as_deref().map_or(&[][..], Vec::as_slice));
             Ok(Location {
                 id,
                 name: name.to_owned(),
-                routers: routers.as_deref().cloned().unwrap_or_default(),
+                routers: listed.to_vec(),
+                root_ids: [listed, own].map(|it| RootId::of(own, it)),
                 // A next hop that the IGP lacks must not beat those with learned costs.
                 igp: igp(
                     Option::or(default_cost, routers.as_ref().map(|_| u32::MAX)),

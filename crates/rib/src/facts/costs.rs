@@ -7,8 +7,9 @@ use std::{
 };
 
 use bgp::{Family, Prefix};
-use config::{Config, Location, LocationId};
+use config::{Config, Location, LocationId, RootId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{COST_LAYOUT, COST_PAGES, COST_SUMMARY, Facts, Page, page_of};
 use crate::SessionId;
@@ -48,16 +49,48 @@ pub enum Extent {
     Restored,
 }
 
+/// The location for which some costs were found, and the `routers` from which.
+///
+/// A shard looks for those of its own configuration, so `routers` and their costs take effect together.
+pub type Column = (LocationId, RootId);
+
+/// Those of some roots, in their order.
+pub fn columns_of(roots: &Roots) -> Vec<Column> {
+    Vec::from_iter(
+        roots
+            .iter()
+            .map(|it| (it.0, RootId::of(&roots[0].1, &it.1))),
+    )
+}
+
 /// What the shortest-path searches have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CostTable {
-    /// Those that have costs.
-    pub locations: Vec<LocationId>,
-    /// Every prefix that is reached, but for default routes, with its cost from each of those. A named
-    /// location that reaches only a shorter prefix has the cost of that.
+    /// Those of the newest configuration are first.
+    pub columns: Vec<Column>,
+    /// Every prefix that is reached, but for default routes, with its cost in each of those.
     pub rows: BTreeMap<Prefix, Vec<u32>>,
     /// Whether those are all.
     pub extent: Extent,
+}
+
+impl CostTable {
+    /// Adds the columns of `other` that it lacks.
+    pub fn join(&mut self, other: &CostTable) {
+        let is_new = |&at: &usize| self.columns.iter().all(|it| it.1 != other.columns[at].1);
+        let added = Vec::from_iter((0..other.columns.len()).filter(is_new));
+        let width = self.columns.len();
+        self.columns
+            .extend(added.iter().map(|&at| other.columns[at]));
+        for (prefix, costs) in &other.rows {
+            guard::progress();
+            if added.iter().any(|&at| costs[at] != NO_ROUTE) {
+                let row = (self.rows.entry(*prefix)).or_insert_with(|| vec![NO_ROUTE; width]);
+                row.extend(added.iter().map(|&at| costs[at]));
+            }
+        }
+        (self.rows.values_mut()).for_each(|it| it.resize(self.columns.len(), NO_ROUTE));
+    }
 }
 
 /// Where the costs have come from. A new writer goes on from this.
@@ -71,6 +104,12 @@ pub struct CostSummary {
     pub frozen: Option<String>,
     /// The locations for which it has found costs, or has found that it cannot.
     pub wanted: Roots,
+    /// Until when shards wait for those, while a writer without a topology reads one. Zero once that is over.
+    pub pending_until: Option<u64>,
+    /// The ones before, while some shard may still decide by them.
+    pub former: Option<Roots>,
+    /// The `igp.routers` from which the numbers of routers were counted.
+    pub counted_from: Vec<IpAddr>,
     /// The producers whose tables are whole.
     pub trusted: BTreeSet<Producer>,
     /// The producers whose tables it no longer waits for: it has found costs with them, or that there are none.
@@ -101,7 +140,7 @@ pub struct CostSummary {
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    locations: Vec<LocationId>,
+    columns: Vec<Column>,
     /// The lengths in use, the longest first, for IPv4 and for IPv6.
     lengths: [Vec<u8>; 2],
     extent: Extent,
@@ -119,43 +158,52 @@ impl CostPage {
 }
 
 /// What the IGP has for one next hop.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Reach<'a> {
     extent: Extent,
-    /// The length and the cost of the route from the reflector's own location.
-    own: Option<(u8, u32)>,
-    /// Both are empty unless some location has a route.
-    locations: &'a [LocationId],
-    costs: &'a [u32],
+    /// Empty unless it has routes.
+    columns: &'a [Column],
+    /// The length of each prefix that is the longest match in some column, with its costs. The longest is first.
+    routes: SmallVec<[(u8, &'a [u32]); 2]>,
 }
 
 impl Reach<'_> {
-    /// The learned cost, or else the configured one. A location whose own are not known has those of `[igp]`.
+    /// The length and the cost of a location's route. If the costs from its `routers` could not be found,
+    /// it has its last ones, or else those of `[igp]`.
     #[inline]
-    pub(crate) fn cost(self, location: &Location, next_hop: IpAddr) -> u32 {
-        let learned = match self.locations.iter().position(|&it| it == location.id) {
-            _ if location.routers.is_empty() => None,
-            Some(column @ 1..) => Some(self.costs[column]).filter(|&it| it != NO_ROUTE),
-            _ => self.own.map(|it| it.1),
+    fn route(&self, location: &Location) -> Option<(u8, u32)> {
+        let find = |(id, root): Column| {
+            let all = || self.columns.iter();
+            (all().position(|it| it.1 == root)).or_else(|| all().position(|it| it.0 == id))
         };
-        learned.unwrap_or_else(|| location.igp.cost(next_hop))
+        let [root, own_root] = location.root_ids;
+        let column = find((location.id, root)).or_else(|| find((LocationId::OWN, own_root)))?;
+        let mut routes = self.routes.iter().map(|it| (it.0, it.1[column]));
+        routes.find(|it| it.1 != NO_ROUTE)
+    }
+
+    /// The learned cost, or else the configured one.
+    #[inline]
+    pub(crate) fn cost(&self, location: &Location, next_hop: IpAddr) -> u32 {
+        let learned = (!location.routers.is_empty()).then(|| self.route(location));
+        (learned.flatten()).map_or_else(|| location.igp.cost(next_hop), |it| it.1)
     }
 
     /// Whether a path of `family` by that next hop may not be used (RFC 4271 section 9.1.2.1).
     #[inline]
-    pub(crate) fn is_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+    pub(crate) fn is_gone(&self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
         self.extent == Extent::Whole && self.lacks_route(config, family, next_hop)
     }
 
     /// Whether it was so when the cluster stopped. It may have returned since, so its paths only lose to all others.
     #[inline]
-    pub(crate) fn was_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+    pub(crate) fn was_gone(&self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
         self.extent == Extent::Restored && self.lacks_route(config, family, next_hop)
     }
 
     #[inline]
-    fn lacks_route(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
-        let length = self.own.map_or(0, |it| it.0);
+    fn lacks_route(&self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+        let length = self.route(&config.locations[0]).map_or(0, |it| it.0);
         // No packet follows the routes of these families.
         let is_signalling = family.is_flowspec()
             || matches!(
@@ -194,9 +242,8 @@ impl Facts {
     pub(crate) fn reach(&self, next_hop: IpAddr) -> Reach<'_> {
         let mut reach = Reach {
             extent: Extent::Partial,
-            own: None,
-            locations: &[],
-            costs: &[],
+            columns: &[],
+            routes: SmallVec::new(),
         };
         let Some(layout) = self.cost_layout() else {
             return reach;
@@ -207,15 +254,13 @@ impl Facts {
             let prefix = Prefix::new(next_hop, length)?;
             let rows = self.cost_page(page_of(prefix, COST_PAGES));
             let at = rows.binary_search_by_key(&prefix, |it| it.0).ok()?;
-            Some((length, &rows[at].1))
+            Some((length, &rows[at].1[..]))
         };
         let lengths = layout.lengths[usize::from(next_hop.is_ipv6())].iter();
         for (length, costs) in lengths.filter_map(route) {
-            if reach.costs.is_empty() {
-                (reach.locations, reach.costs) = (&layout.locations, costs);
-            }
-            if costs[0] != NO_ROUTE {
-                reach.own = Some((length, costs[0]));
+            reach.columns = &layout.columns;
+            reach.routes.push((length, costs));
+            if !costs.contains(&NO_ROUTE) {
                 break;
             }
         }
@@ -230,7 +275,8 @@ impl Facts {
     /// The IGP's route to a next hop, and whether paths by it are used.
     pub fn resolve(&self, config: &Config, next_hop: IpAddr) -> (Option<Prefix>, bool) {
         let reach = self.reach(next_hop);
-        let route = (reach.own).and_then(|it| Prefix::new(next_hop.to_canonical(), it.0));
+        let route = (reach.route(&config.locations[0]))
+            .and_then(|it| Prefix::new(next_hop.to_canonical(), it.0));
         (route, !reach.is_gone(config, Family::Ipv4, next_hop))
     }
 
@@ -257,7 +303,7 @@ impl Facts {
         let layout = self.cost_layout()?;
         let rows = COST_PAGES.flat_map(|it| self.cost_page(it));
         Some(CostTable {
-            locations: layout.locations.clone(),
+            columns: layout.columns.clone(),
             rows: rows.inspect(|_| guard::progress()).cloned().collect(),
             extent: layout.extent,
         })
@@ -271,10 +317,11 @@ impl Facts {
         }
     }
 
-    /// Whether costs have been learned, and are about to be for the `routers` that `config` has.
+    /// Whether the writer has yet to find the costs for the `routers` that `config` has, or that it cannot.
     pub fn awaits_costs_for(&self, config: &Config) -> bool {
-        let lacks_some = |it: &CostSummary| !it.wanted.starts_with(&roots_of(config));
-        self.page(COST_LAYOUT).is_some() && self.cost_summary().is_some_and(lacks_some)
+        let lacks_some =
+            |it: &CostSummary| it.wanted != roots_of(config) || it.pending_until.is_some();
+        config.learns_igp() && self.cost_summary().is_none_or(lacks_some)
     }
 
     /// Replaces the summary.
@@ -286,7 +333,7 @@ impl Facts {
     pub fn set_costs(
         &mut self,
         CostTable {
-            locations,
+            columns,
             rows,
             extent,
         }: CostTable,
@@ -304,7 +351,7 @@ impl Facts {
         }
         let all = self.pages_mut();
         all[COST_LAYOUT] = Some(Arc::new(Page::CostLayout(Layout {
-            locations,
+            columns,
             lengths,
             extent,
         })));
@@ -321,9 +368,12 @@ impl Facts {
     pub(super) fn reaches_the_same_as(&self, other: &Facts) -> bool {
         let is_same = |number| {
             let [ours, theirs] = [self, other].map(|it| {
-                it.cost_page(number)
-                    .iter()
-                    .map(|row| (row.0, row.1[0] == NO_ROUTE))
+                it.cost_page(number).iter().map(|row| {
+                    (
+                        row.0,
+                        Vec::from_iter(row.1.iter().map(|&it| it == NO_ROUTE)),
+                    )
+                })
             });
             self.shares_page(other, number) || ours.eq(theirs)
         };
@@ -346,7 +396,7 @@ fn bug_1250_partial_costs_make_no_next_hop_unreachable() {
     let [partial, whole] = [true, false].map(|is_partial| {
         let mut facts = Facts::default();
         facts.set_costs(CostTable {
-            locations: vec![LocationId::OWN],
+            columns: columns_of(&roots_of(&config)),
             rows: [("10.0.0.0/8".parse().unwrap(), vec![7])].into(),
             extent: [Extent::Whole, Extent::Partial][usize::from(is_partial)],
         });
@@ -375,7 +425,7 @@ fn bug_1254_a_route_in_another_instance_serves_only_the_locations_there() {
     ];
     let mut facts = Facts::default();
     facts.set_costs(CostTable {
-        locations: config.locations.iter().map(|it| it.id).collect(),
+        columns: columns_of(&roots_of(&config)),
         rows: rows.map(|it| (it.0.parse().unwrap(), it.1.into())).into(),
         extent: Extent::Whole,
     });
@@ -386,4 +436,39 @@ fn bug_1254_a_route_in_another_instance_serves_only_the_locations_there() {
         facts.resolve(&config, [10, 0, 0, 12].into()),
         (summary, false)
     );
+}
+
+#[test]
+fn bug_1420_each_configuration_finds_the_costs_of_its_own_routers() {
+    let [old, new, renamed] = [(1, "a", 2), (4, "a", 1), (1, "b", 2)].map(|(own, name, other)| {
+        Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            [igp]
+            routers = ['10.0.0.{own}']
+            track = ['10.0.0.0/24']
+            location.{name}.routers = ['10.0.0.{other}']"
+        ))
+        .unwrap()
+    });
+    let address = |host| IpAddr::from([10, 0, 0, host]);
+    let table = |config, host, costs: [u32; 2]| CostTable {
+        columns: columns_of(&roots_of(config)),
+        rows: [(address(host).into(), costs.into())].into(),
+        extent: Extent::Whole,
+    };
+    let (mut both, mut facts) = (table(&new, 9, [3, 4]), Facts::default());
+    // Bug 1421.
+    assert!(facts.awaits_costs_for(&new));
+    both.join(&table(&old, 8, [1, 2]));
+    facts.set_costs(both);
+    for (config, host, costs) in [(&old, 8, [1, 2]), (&new, 9, [3, 4]), (&renamed, 8, [1, 2])] {
+        assert_eq!(
+            [0, 1].map(|it| facts.cost(&config.locations[it], address(host))),
+            costs
+        );
+        assert_eq!(
+            [8, 9].map(|it| facts.resolve(config, address(it)).1),
+            [host == 8, host == 9]
+        );
+    }
 }

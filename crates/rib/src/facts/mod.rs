@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::ledger::Ledger;
 pub use self::{
-    costs::{CostSummary, CostTable, Extent, NO_ROUTE, Producer, Roots, roots_of},
+    costs::{
+        Column, CostSummary, CostTable, Extent, NO_ROUTE, Producer, Roots, columns_of, roots_of,
+    },
     roas::{CacheState, Roa, RoaChanges, RoaError, RoaState, RoaSummary, RoaTable},
 };
 

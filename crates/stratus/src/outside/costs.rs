@@ -31,6 +31,8 @@ const ROOT_DOUBT_TIME: Duration = Duration::from_secs(15);
 const FEED_DOUBT_TIME: Duration = Duration::from_secs(25);
 /// After a cold start, a producer may take this much longer than the first: RFC 4271's ConnectRetryTime.
 const RETURN_TIME: Duration = Duration::from_secs(120);
+/// A change of `routers` waits for so long at most for a topology. A table without End-of-RIB takes 10 s.
+const PENDING_TIME: Duration = Duration::from_secs(12);
 /// The topology and the costs may each take this part of the node's memory budget.
 const BUDGET_SHARE: usize = 64;
 /// The loss of so many routers is laid to the feed only if a producer has left, and no other is a witness.
@@ -88,8 +90,7 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
             }
         }
         let is_uniform = costs.import.is_uniform(&writer);
-        let roots = wanted_roots(&writer, &costs.summary.wanted);
-        let has_new_roots = roots != costs.summary.wanted;
+        let has_new_roots = costs.follow_roots(&writer);
         if published.elapsed() < pause && !has_new_roots {
             continue;
         }
@@ -98,15 +99,19 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         if !(is_due || has_new_roots || costs.end_doubt() || costs.forget_removed(&writer.config)) {
             continue;
         }
-        costs.summary.wanted = roots;
         let table = costs.step(is_uniform, has_new_roots).await;
+        let former = table.as_ref().and_then(|_| costs.former_costs());
         let edit = |facts: &mut rib::Facts| {
             facts.set_cost_summary(costs.summary.clone());
             if let Some(table) = table.clone() {
-                facts.set_costs(match costs.summary.expected {
+                let mut table = match costs.summary.expected {
                     Some(_) => saved_costs::fill_gaps(table, facts),
                     None => table,
-                });
+                };
+                // Those of still earlier roots, and any that can no longer be found, stay as they are.
+                let kept = (costs.summary.former.as_ref()).and_then(|_| facts.cost_table());
+                former.iter().chain(&kept).for_each(|it| table.join(it));
+                facts.set_costs(table);
             }
         };
         if log.commit(edit).await.may_differ_in_costs(&writer.facts) {
@@ -130,14 +135,10 @@ async fn restore(log: Log<'_>, data_dir: &Path) {
     }
 }
 
-/// A location that a change removes keeps its costs until no shard decides for it.
-fn wanted_roots(writer: &Writer, before: &Roots) -> Roots {
-    let mut roots = roots_of(&writer.config);
-    if !writer.has_reached_config {
-        let present = BTreeSet::from_iter(roots.iter().map(|it| it.0));
-        roots.extend(before.iter().filter(|it| !present.contains(&it.0)).cloned());
-    }
-    roots
+/// Makes what was `found` the measure of later losses.
+fn count_from_wanted(summary: &mut CostSummary, found: &CostSummary) {
+    (summary.routers, summary.described_routers) = (found.routers, found.described_routers);
+    summary.counted_from = summary.wanted[0].1.clone();
 }
 
 /// Returns whether a producer that has taken more than `few` routers with it still has time to return.
@@ -184,6 +185,34 @@ fn review_expected(summary: &mut CostSummary, now: Duration) {
 }
 
 impl Costs<'_> {
+    /// Returns whether other costs are needed. Those of the last roots stay until no shard decides by them.
+    fn follow_roots(&mut self, writer: &Writer) -> bool {
+        let (roots, summary) = (roots_of(&writer.config), &mut self.summary);
+        let is_new = roots != summary.wanted;
+        let last = std::mem::replace(&mut summary.wanted, roots);
+        if writer.has_reached_config {
+            return summary.former.take().is_some() || is_new;
+        }
+        if is_new {
+            summary.former = Some(last).filter(|it| !it.is_empty());
+            summary.pending_until = self
+                .topology
+                .is_none()
+                .then(|| (unix_time() + PENDING_TIME).as_secs());
+        }
+        is_new
+    }
+
+    fn former_costs(&self) -> Option<CostTable> {
+        let (topology, roots) = self.topology.as_ref().zip(self.summary.former.as_ref())?;
+        Some(self.costs_in(topology, roots).ok()?.0)
+    }
+
+    /// Whether shards wait for the first read. Until then they import the BGP-LS routes as before the change.
+    fn is_pending(&self) -> bool {
+        self.summary.pending_until.is_some()
+    }
+
     /// Returns true once, when a time of doubt is over.
     fn end_doubt(&mut self) -> bool {
         let is_over = |until: &&mut u64| (1..=unix_time().as_secs()).contains(*until);
@@ -192,6 +221,7 @@ impl Costs<'_> {
             root_doubted_until,
             torn_until,
             expected_until,
+            pending_until,
             departed,
             ..
         } = &mut self.summary;
@@ -200,6 +230,7 @@ impl Costs<'_> {
             root_doubted_until,
             torn_until,
             expected_until,
+            pending_until,
         ]
         .into_iter()
         .flatten();
@@ -222,7 +253,10 @@ impl Costs<'_> {
 
     /// Brings the summary up to date, and returns the new costs if there are any.
     async fn step(&mut self, is_uniform: bool, has_new_roots: bool) -> Option<CostTable> {
-        let found = match is_uniform {
+        self.summary
+            .pending_until
+            .take_if(|it| *it <= unix_time().as_secs());
+        let found = match is_uniform || self.is_pending() {
             true => self.compute(!has_new_roots).await,
             false => Err(Unread::Later(IMPORT_CHANGES.to_owned())),
         };
@@ -244,11 +278,22 @@ impl Costs<'_> {
         }
         self.summary.frozen = Some(reason);
         let topology = self.topology.as_ref().filter(|_| has_new_roots)?;
-        let (table, found) =
-            (self.costs_in(topology).ok()).filter(|it| !self.is_large_loss(&it.1))?;
-        (self.summary.routers, self.summary.roots) = (found.routers, found.roots);
-        self.summary.described_routers = found.described_routers;
+        let (table, found) = self.costs_in(topology, &self.summary.wanted).ok()?;
+        let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1)).ok()?;
+        if is_disowned && self.is_large_loss(&found) {
+            return None;
+        }
+        count_from_wanted(&mut self.summary, &found);
+        self.summary.roots = found.roots;
         Some(table)
+    }
+
+    /// Whether other `igp.routers` explain what is no longer reached, as the last ones have lost little, or are gone.
+    fn has_moved_root(&self, topology: &Topology) -> bool {
+        let last = vec![(config::LocationId::OWN, self.summary.counted_from.clone())];
+        self.summary.routers > 0
+            && last[0] != self.summary.wanted[0]
+            && !(self.costs_in(topology, &last)).is_ok_and(|it| self.is_large_loss(&it.1))
     }
 
     fn is_large_loss(&self, found: &CostSummary) -> bool {
@@ -256,10 +301,14 @@ impl Costs<'_> {
         before.saturating_sub(found.routers) > (before / 3).max(FEW_ROUTERS)
     }
 
-    fn costs_in(&self, topology: &Topology) -> Result<(CostTable, CostSummary), String> {
+    fn costs_in(
+        &self,
+        topology: &Topology,
+        roots: &Roots,
+    ) -> Result<(CostTable, CostSummary), String> {
         let is_root_dead = self.summary.root_doubted_until == Some(0);
         guarded(|| {
-            let mut roots = self.summary.wanted.clone();
+            let mut roots = roots.clone();
             roots[0]
                 .1
                 .retain(|&it| !(is_root_dead && topology.is_root_disowned(&[it])));
@@ -271,7 +320,7 @@ impl Costs<'_> {
     async fn compute(&mut self, may_wait: bool) -> Result<Option<CostTable>, Unread> {
         let snapshot = snapshot::read(self.log, self.most_bytes).await;
         let writer = self.log.writer().await;
-        if !self.import.is_uniform(&writer) {
+        if !self.import.is_uniform(&writer) && !self.is_pending() {
             return Err(Unread::Later(IMPORT_CHANGES.to_owned()));
         }
         let is_changing = snapshot.as_ref().is_ok_and(|it| it.is_changing);
@@ -299,7 +348,7 @@ impl Costs<'_> {
         if sources.is_empty() {
             // The others' time begins when the first is back.
             self.summary.departed.clear();
-            self.summary.torn_until = None;
+            (self.summary.torn_until, self.summary.pending_until) = (None, None);
         }
         let ended =
             (sources.iter()).find(|&&it| writer.producers.iter().all(|one| one.address != it));
@@ -338,9 +387,14 @@ impl Costs<'_> {
         sources: BTreeSet<IpAddr>,
         doubted_until: Option<u64>,
     ) -> Result<CostTable, String> {
+        self.summary.pending_until = None;
         let is_disowned = guarded(|| topology.is_root_disowned(&self.summary.wanted[0].1))?;
         self.summary.root_doubted_until.take_if(|_| !is_disowned);
-        let (table, found) = self.costs_in(&topology)?;
+        let (table, found) = self.costs_in(&topology, &self.summary.wanted)?;
+        // Routers that were reached from the last root only have not vanished.
+        if found.routers < self.summary.routers && !is_disowned && self.has_moved_root(&topology) {
+            count_from_wanted(&mut self.summary, &found);
+        }
         // A new writer does not know who had exported what.
         let lacks_witness = || {
             found.routers < self.summary.routers
@@ -389,9 +443,9 @@ impl Costs<'_> {
                 found.routers
             );
         }
-        (summary.routers, summary.roots) = (found.routers, found.roots);
+        count_from_wanted(summary, &found);
+        summary.roots = found.roots;
         (summary.known_routers, summary.sources) = (found.known_routers, sources);
-        summary.described_routers = found.described_routers;
         provenance.note_in(summary);
         (summary.doubted_until, summary.torn_until) = (None, None);
         summary.departed.clear();

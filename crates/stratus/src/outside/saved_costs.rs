@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use rib::facts::{CostTable, Extent, Roots};
+use rib::facts::{CostTable, Extent, Roots, columns_of};
 use rib::{Facts, LogIndex};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -19,14 +19,13 @@ use crate::runtime::aside;
 const FILE: &str = "costs";
 
 fn encode(facts: &Facts) -> Option<Vec<u8>> {
-    let table = facts.cost_table().filter(|it| it.extent == Extent::Whole)?;
-    postcard::to_stdvec(&(&facts.cost_summary()?.wanted, table)).ok()
+    postcard::to_stdvec(&facts.cost_table().filter(|it| it.extent == Extent::Whole)?).ok()
 }
 
 fn decode(bytes: &[u8], roots: &Roots) -> Option<CostTable> {
-    let (saved_roots, mut table) = postcard::from_bytes::<(Roots, CostTable)>(bytes).ok()?;
+    let mut table = postcard::from_bytes::<CostTable>(bytes).ok()?;
     table.extent = Extent::Restored;
-    (saved_roots == *roots).then_some(table)
+    (table.columns == columns_of(roots)).then_some(table)
 }
 
 /// None unless they were counted from these `roots`.
@@ -37,7 +36,7 @@ pub(super) async fn load(data_dir: &Path, roots: Roots) -> Option<CostTable> {
 
 /// Completes costs that lack some producer's part with the restored ones among the `facts`, if there are any.
 pub(super) fn fill_gaps(mut table: CostTable, facts: &Facts) -> CostTable {
-    let fits = |it: &CostTable| it.extent == Extent::Restored && it.locations == table.locations;
+    let fits = |it: &CostTable| it.extent == Extent::Restored && it.columns == table.columns;
     let Some(mut restored) = facts.cost_table().filter(fits) else {
         table.extent = Extent::Partial;
         return table;
@@ -88,15 +87,11 @@ fn bug_1339_saved_costs_fill_the_gaps_of_partial_ones() {
     let own = config::LocationId::OWN;
     let address = |host| std::net::IpAddr::from([10, 0, 0, host]);
     let table = |rows: &[(u8, u32)]| CostTable {
-        locations: vec![own],
+        columns: columns_of(&vec![(own, vec![address(1)])]),
         rows: (rows.iter().map(|it| (address(it.0).into(), vec![it.1]))).collect(),
         extent: Extent::Whole,
     };
     let (roots, mut facts) = (vec![(own, vec![address(1)])], Facts::default());
-    facts.set_cost_summary(rib::facts::CostSummary {
-        wanted: roots.clone(),
-        ..Default::default()
-    });
     facts.set_costs(table(&[(2, 20), (3, 30)]));
     let bytes = encode(&facts).unwrap();
     assert!(decode(&bytes, &vec![(own, vec![address(2)])]).is_none());

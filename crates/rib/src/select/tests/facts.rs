@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use config::LocationId;
+use config::{LocationId, RootId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -65,7 +65,9 @@ pub(super) fn facts(
     });
     let row = |(host, costs): (u8, [u32; 2])| (IpAddr::from([10, 1, 1, host]).into(), costs.into());
     facts.set_costs(CostTable {
-        locations: vec![LocationId::OWN, LocationId::named("east")],
+        columns: [LocationId::OWN, LocationId::named("east")]
+            .map(|it| (it, RootId::of(&[], &[])))
+            .into(),
         rows: costs.into_iter().map(row).collect(),
         extent: Extent::Whole,
     });

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use bgp::Prefix;
 use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
-use rib::facts::{CostSummary, CostTable, NO_ROUTE, Roots};
+use rib::facts::{CostSummary, CostTable, NO_ROUTE, Roots, columns_of};
 
 use super::link_state::{Link, Node, Origin, Record, Statement};
 
@@ -102,7 +102,6 @@ impl Topology {
                 row.reserve_exact(roots.len() - number);
                 row.push(cost.map_or(NO_ROUTE, |it| it.min((NO_ROUTE - 1).into()) as u32));
             }
-            table.locations.push(*location);
             summary.roots.push((*location, address));
         }
         let all = self.prefixes.keys().copied().zip(rows);
@@ -110,7 +109,7 @@ impl Topology {
             all.inspect(|_| guard::progress())
                 .filter(|it| it.1.iter().any(|&it| it != NO_ROUTE)),
         );
-        inherit_costs(&mut table.rows);
+        table.columns = columns_of(roots);
         let counts = |&it: &NodeIndex| is_reached(it) && self.nodes[it.index()].is_router();
         summary.routers = graph.node_indices().filter(counts).count() as u32;
         summary.described_routers = self.described.iter().copied().filter(counts).count() as u32;
@@ -145,20 +144,5 @@ impl Topology {
         let usable = EdgeFiltered::from_fn(graph, carries);
         let found = petgraph::algo::dijkstra(&usable, root, None, |it| u64::from(*it.weight()));
         Vec::from_iter(graph.node_indices().map(|it| found.get(&it).copied()))
-    }
-}
-
-/// Where a named location does not reach a prefix, gives it the cost of the longest that it reaches and that covers it.
-fn inherit_costs(rows: &mut BTreeMap<Prefix, Vec<u32>>) {
-    let with_gaps = rows.iter().filter(|it| it.1[1..].contains(&NO_ROUTE));
-    let mut with_gaps = Vec::from_iter(with_gaps.map(|it| *it.0));
-    with_gaps.sort_by_key(|it| it.len());
-    for prefix in with_gaps {
-        guard::progress();
-        let covering = |length| rows.get(&Prefix::new(prefix.address(), length)?).cloned();
-        if let Some(shorter) = (0..prefix.len()).rev().find_map(covering) {
-            let costs = rows.entry(prefix).or_default().iter_mut().zip(shorter);
-            (costs.skip(1).filter(|it| *it.0 == NO_ROUTE)).for_each(|it| *it.0 = it.1);
-        }
     }
 }

@@ -222,13 +222,14 @@ fn unreachable_and_missing_metrics_are_not_cheap_ones() {
 #[test]
 fn bug_1254_a_location_in_another_instance_counts_from_its_own_router() {
     let [a, b] = [11, 12].map(|it| SECOND_INSTANCE + it);
-    let mut topology = chains(&[&[1, 2], &[a, b], &[3, 4]], &[]);
-    let summary = tlv(IP_REACHABILITY, &[24, 10, 0, 0]);
-    add(&mut topology, (IPV4_PREFIX, b), &summary, &[]);
+    let topology = chains(&[&[1, 2], &[a, b], &[3, 4]], &[]);
     let address = |it| vec![IpAddr::from([10, 0, 0, it])];
     let roots = [1, a, 3].map(|it| (LocationId(it.into()), address(it)));
     let table = topology.costs(&roots.into(), usize::MAX).unwrap().0;
     let row = |it| &table.rows[&address(it)[0].into()];
-    assert_eq!([row(2), row(b)], [&[11, 10, 11], &[NO_ROUTE, 11, NO_ROUTE]]);
-    assert_eq!(table.rows.len(), 5);
+    assert_eq!(
+        [row(2), row(b)],
+        [&[11, NO_ROUTE, 11], &[NO_ROUTE, 11, NO_ROUTE]]
+    );
+    assert_eq!(table.rows.len(), 4);
 }
