@@ -12,15 +12,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// For a thread whose work can wait, or may take the kernel a while.
+/// For a thread that is mostly idle, and whose turns are short.
+const BRISK: Duration = Duration::from_millis(100);
+/// For a thread whose work may take the kernel a while, on all nodes at once.
 const LEISURELY: Duration = Duration::from_secs(2);
 
 pub(crate) static FORWARDER: Pulse = Pulse::new("forwarder", node::TICK);
 pub(crate) static SENDERS: [Pulse; node::Threads::MOST] =
     [const { Pulse::new("sender", node::TICK) }; _];
 pub(crate) static FILTER: Pulse = Pulse::new("filter", LEISURELY);
-pub(crate) static BFD: Pulse = Pulse::new("bfd", LEISURELY);
-pub(crate) static ADMIN: Pulse = Pulse::new("admin", LEISURELY);
+pub(crate) static BFD: Pulse = Pulse::new("bfd", BRISK);
+pub(crate) static ADMIN: Pulse = Pulse::new("admin", BRISK);
 /// It also parses each new configuration, which may be long.
 pub(crate) static DIALER: Pulse = Pulse::new("dialer", LEISURELY.saturating_mul(8));
 
