@@ -22,3 +22,6 @@ Forged resets led to the same end, as they displaced the real one among the thre
 
 **It is now a stated limit.** The argument was checked again. Two runs give the survivors the same authenticated packets, none: the peer has reset, or is out of reach. P8 needs the session kept in the second, so it is kept in the first.
 The reset was never taken in, so P2 and P3 do not speak of it. The argument covers a reset that died with its node. A flood in the peer's name can also still have it policed.
+
+**No other attempt is in sight.** One more was weighed: to dial the peer after a failover, as a speaker that takes a second OPEN has given the first connection up. But a live peer with graceful restart ends its session for that OPEN (RFC 4724 section 4.2), and a host whose daemon has crashed has no key, and answers a signed SYN with nothing.
+The case still shows the bug, last in one round of three.

@@ -27,4 +27,16 @@ That the wait could end with the first byte that came again. Linux resends one s
 The argument that no fix exists holds where the Cease died with the ingress node. Where only the owner dies, a fix does exist, which is to keep a window of every connection's input at the ingress node. It is declined for its cost, and as it leaves the first case.
 
 **The owner's death is now fixed.** The ingress node keeps up to 72 KiB more for each slot, and replays them for a peer that has reset (`all_that_a_peer_has_sent_before_its_reset_is_replayed`).
-It already copied every frame of up to 9 KiB, so the cost is the copying of longer ones, and at most 18 MiB for each buffer. That was not timed. `DOOR=1` stays a limit.
+It already copied every frame of up to 9 KiB, so the cost is the copying of longer ones, and at most 18 MiB for each buffer. `DOOR=1` stays a limit.
+
+**Its cost in time.** `ReplayBuffer::note` was built alone, before commit 25d974f2 and now, and given 500,000 frames of 1,260 peers, alternately, on a busy machine. These are nanoseconds of processor time for a frame. No whole cluster was timed for this change alone.
+
+| frame | before | after |
+| --- | --- | --- |
+| 120 bytes | 227, 202, 171 | 451, 409, 400 |
+| 1,500 bytes | 345, 346, 369 | 785, 614, 737 |
+| 65,000 bytes, merged by the NIC | 3, 4, 4 | 4,481, 4,587, 4,315 |
+
+At 80,000 UPDATEs a second, each in a frame of its own, that is about 2% of one core for each buffer that sees them all.
+
+**No other attempt is in sight** for `DOOR=1`, which still shows for 20 of 20 peers. The Cease has reached only the dead node and is gone from the peer's kernel, so no survivor can learn of it.

@@ -8,38 +8,58 @@ an error, after which BIRD neither makes nor takes a connection for `error wait 
 Promise: H7, as for bug 928.
 Cause: a source without a session was awaited for 24 s (bug 1153), although it took our connections.
 
+CLIENT=frr or CLIENT=gobgp: the client is such a router. FRR has just started, so it sets Restart State.
 RANGE=1: the source is in a range, so we do not dial it, and nothing shows that it lives.
 GRACEFUL=1: the source and its group have graceful restart, as that page advises. That does not help, as BIRD lacks the N bit.
 CONTROL=1: the source has `error wait time 5, 5`.
 """
 
 import os
+import re
 import time
 
-from reports import EDGES, Bird, Cluster, group, needs, network, until
+from reports import EDGES, Bird, Cluster, Frr, Gobgp, group, needs, network, until
 from wiring import CONTROL, main
 
 BIRD = """protocol static { ipv4; %s }
 protocol bgp up { local 198.19.0.%d as 65000; neighbor 198.18.0.1 as 65000; multihop; %s ipv4 { import all; export all; }; }"""
 GRACEFUL = os.environ.get("GRACEFUL") == "1"
 GROUP = "graceful_restart = true\nlong_lived_stale_time = 14_400\nhold_time = 9"
+FRR = """router bgp 65000
+ bgp router-id 198.19.0.2
+ bgp graceful-restart
+ bgp graceful-restart notification
+ bgp long-lived-graceful-restart stale-time 14400
+ neighbor 198.18.0.1 remote-as 65000
+ neighbor 198.18.0.1 timers connect 1
+"""
+GOBGP = (
+    "graceful-restart.config = { enabled = true, notification-enabled = true, long-lived-enabled = true }",
+    "mp-graceful-restart.config.enabled = true\nlong-lived-graceful-restart.config = { enabled = true, restart-time = 14400 }",
+)
+START, ROUTES, SESSIONS = {
+    "bird": (lambda net: Bird(net, 2, BIRD % ("", 2, "graceful restart on; long lived graceful restart on;")), "show route", "show protocols"),
+    "frr": (lambda net: Frr(net, 2, FRR), "show bgp ipv4", "show bgp neighbors json"),
+    "gobgp": (lambda net: Gobgp(net, 2, ["198.18.0.1"], ["ipv4-unicast"], *GOBGP), "global rib", "neighbor"),
+}[os.environ.get("CLIENT", "bird")]
 
 
 def check(net):
     def count():
-        return client("show route").count("20.0.")
+        return client(ROUTES).count("20.0.")
 
     network(net)
     sources = group("sources", "client", "ipv4", ["198.19.0.0/31" if os.environ.get("RANGE") else "198.19.0.1"], "hold_time = 9\n" + "graceful_restart = true" * GRACEFUL)
     Cluster(net, 1, group("edges", "client", "ipv4", EDGES, GROUP) + sources).settle()
     routes = "".join(f"route 20.0.{n}.0/24 blackhole;" for n in range(100))
     source = Bird(net, 1, BIRD % (routes, 1, "graceful restart on;" * GRACEFUL + "error wait time 5, 5;" * CONTROL))
-    client = Bird(net, 2, BIRD % ("", 2, "graceful restart on; long lived graceful restart on;"))
+    client = START(net)
     assert until(lambda: count() == 100, 40)
     time.sleep(3)
     net.sh(None, "ip link set r-eth1 nomaster")
     time.sleep(13)
-    assert count() == 100 and "Established" not in client("show protocols") + source("show protocols")
+    assert count() == 100 and "Established" not in source("show protocols")
+    assert not re.search(r'\bEstabl(ished)?\b(?!")|"bgpState": ?"Established"', client(SESSIONS))
     net.sh(None, "ip link set r-eth1 master far")
     if not until(lambda: count() < 100, 70):
         assert "Established" in source("show protocols")

@@ -317,3 +317,26 @@ impl Steering {
         }
     }
 }
+
+/// Bug 616.
+#[test]
+fn under_routed_a_node_that_has_lost_its_role_is_still_asked() {
+    let text = "router = { asn = 1, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }
+        steering = { mode = 'routed', interface = 'eth0', gateways = ['192.0.2.9'] }
+        node = [{ name = 'a', address = '192.0.2.10:1' }]";
+    let (mut view, slow) = (
+        View::lone(config::Config::parse(text).unwrap()),
+        NodeId::of("b"),
+    );
+    let mut node = view.map.nodes[&view.me].clone();
+    node.fault = Some(cluster::Fault::NoIngress);
+    std::sync::Arc::make_mut(&mut view.map)
+        .nodes
+        .insert(slow, node);
+    let (mut bfd, now) = (PeerBfd::new(1), Instant::now());
+    bfd.follow(&view, now);
+    let (_, asked) = bfd.roll_calls[0]
+        .begin(now + crate::clock::LOG_PERIOD)
+        .unwrap();
+    assert!(!view.map.attracts_traffic(slow) && asked.contains(&slow));
+}
