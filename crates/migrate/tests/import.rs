@@ -146,6 +146,7 @@ fn policies_decide_as_they_did() {
 fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
     let frr = [
         "always-compare-med",
+        "10.9.0.1",
         "local-as",
         "swp1",
         "network",

@@ -64,6 +64,12 @@ impl Update {
         all.into_iter().take(count).filter_map(RouteBuffer::routes)
     }
 
+    /// Those of them that were announced.
+    pub fn treated_as_withdrawn(&self) -> impl Iterator<Item = WireRoutes<'_>> {
+        let plain = self.withdrawn[..2].iter().filter_map(RouteBuffer::routes);
+        self.withdrawn().skip(plain.count())
+    }
+
     /// Each canonical attribute set, with the routes that have it.
     #[inline]
     pub fn announced(&self) -> impl Iterator<Item = (&[u8], WireRoutes<'_>)> {

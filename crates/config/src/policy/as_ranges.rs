@@ -16,10 +16,15 @@ pub(super) enum Unclear {
     Dialect,
 }
 
+/// Whether an AS-path expression has what we read as a range, and FRR as plain text or a class of characters.
+pub fn has_as_range(written: &str) -> bool {
+    tokens(written).any(Token::has_range)
+}
+
 /// An expression without ranges that matches what `written` means.
 pub(super) fn expand(written: &str) -> Result<Cow<'_, str>, Unclear> {
     let bare = written.trim();
-    if !tokens(written).any(Token::has_range) {
+    if !has_as_range(written) {
         let is_anchored = written.contains(['_', '^', '$']);
         let is_like_junos = !is_anchored && (bare.starts_with(".* ") || bare.ends_with(" .*"));
         return (!is_like_junos)
@@ -46,7 +51,7 @@ pub(crate) fn most_growth(written: &str) -> usize {
         Token::Other(".") => NUMBER,
         Token::Class(_) | Token::Other(_) => 0,
     };
-    match tokens(written).any(Token::has_range) {
+    match has_as_range(written) {
         true => tokens(written).map(growth).sum(),
         false => 0,
     }

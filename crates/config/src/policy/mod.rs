@@ -33,6 +33,7 @@ use bgp::{AsPath, Attributes, Family};
 use crate::Verdict;
 use crate::file::policy as written;
 use as_path::{Expression, Text};
+pub use as_ranges::has_as_range;
 pub(crate) use as_ranges::most_growth as growth_by_ranges;
 pub(crate) use chains::Policies;
 pub use filter::Filtered;

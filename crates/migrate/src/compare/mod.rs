@@ -13,7 +13,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bgp::Key;
+use bgp::{Family, Key};
 
 pub use cause::{Candidate, Finding};
 pub use mrt::{MrtReader, read_dump};
@@ -25,6 +25,10 @@ pub use session::{Client, Session};
 #[derive(Clone, Default)]
 pub struct Table {
     paths: BTreeMap<Key, Vec<Stored>>,
+    /// The routes that it sends and our decoder refuses, with the reason.
+    refused: BTreeMap<Key, String>,
+    /// The client has RT-constrain, and our session has not.
+    is_client_constrained: bool,
     /// Those of the session, or those of which the dump has routes.
     families: bgp::Families,
     /// If it is from a dump: whether that has any extended community. FRR leaves them out.
@@ -42,6 +46,7 @@ impl Table {
         let Ok(key) = route.prefix.parse::<Key>() else {
             return;
         };
+        self.is_client_constrained |= key.family() == Family::RtConstrain;
         for path in self.paths.get_mut(&key).into_iter().flatten() {
             path.may_be_clients |= Route::of(&key, path).is_some_and(|it| route.came_like(&it));
         }
@@ -70,6 +75,8 @@ pub struct Compared {
     pub not_compared: BTreeSet<String>,
     /// Either that family was not dumped, or the other has refused all its routes.
     pub dump_lacks_a_family: bool,
+    /// How many routes the other sends that Stratus takes from no peer.
+    pub refused: usize,
 }
 
 /// Holds our routes against a table, a prefix at a time.
@@ -108,6 +115,15 @@ impl Comparison {
         while let Some((key, theirs)) = self.theirs.paths.pop_first() {
             self.compare(key, Vec::new(), &theirs);
         }
+        let mut first = BTreeMap::new();
+        for (key, why) in &self.theirs.refused {
+            first.entry(why).or_insert(key);
+        }
+        let each = first.iter().map(|(why, key)| {
+            format!("the other's routes that Stratus refuses, such as {key}: {why}")
+        });
+        self.found.not_compared.extend(each);
+        self.found.refused = self.theirs.refused.len();
         self.found
     }
 
@@ -130,7 +146,16 @@ impl Comparison {
     }
 
     fn compare(&mut self, key: Key, mut ours: Vec<Route>, theirs: &[Stored]) {
+        if ours.is_empty() && self.theirs.is_client_constrained && key.family().is_constrained() {
+            let what = "VPN routes that only the other sends, as this client may not have asked for them; compare those without --to";
+            self.found.not_compared.insert(what.to_owned());
+            return;
+        }
         self.found.prefixes += 1;
+        if ["evpn", "vpls"].contains(&&*key.family().to_string()) {
+            let what = "the ESI and the gateway of EVPN routes, and the label blocks of VPLS routes, unless they are in the key";
+            self.found.not_compared.insert(what.to_owned());
+        }
         let mut theirs = Vec::from_iter(theirs.iter().filter_map(|path| Route::of(&key, path)));
         if let Some(has_extended) = self.theirs.dump {
             if !has_extended && ours.iter().any(Route::has_extended_communities) {

@@ -52,7 +52,7 @@ fn table(paths: &[Stored]) -> Table {
     Table {
         paths: [(PREFIX.parse().unwrap(), paths.to_vec())].into(),
         families: Families::only(Family::Ipv4),
-        dump: None,
+        ..Table::default()
     }
 }
 
@@ -176,4 +176,19 @@ fn keepalives_go_on_while_the_session_is_not_read() {
         reflector.read_exact(&mut byte).unwrap();
         heard.extend(byte);
     }
+}
+
+/// Bug 1492.
+#[test]
+fn a_route_that_our_decoder_refuses_is_no_withdrawal() {
+    let attrs = [0x40, 1, 1, 0, 0x40, 2, 0, 0x40, 3, 4, 240, 0, 0, 1];
+    let update = [&[0xff; 16][..], &[0, 39, 2, 0, 0, 0, 14], &attrs, &[8, 8]].concat();
+    let (mut decoder, mut table) = (bgp::Decoder::default(), Table::default());
+    let Ok(bgp::Message::Update(update)) = decoder.decode(&update, &Default::default()) else {
+        panic!("it is malformed");
+    };
+    session::apply(update, &mut table);
+    let found = Comparison::new(table).finish();
+    assert_eq!(found.refused, 1);
+    assert!(found.not_compared.first().unwrap().contains(PREFIX));
 }

@@ -11,6 +11,9 @@ use super::condition::Condition;
 use super::note::Note;
 use super::policy::{Action, Term, pruned};
 
+pub(super) const MISREAD: &str = "the old router has a fault by which this can match other routes than it says; Stratus does what it says";
+/// The policy for what BIRD drops unasked.
+pub(super) const BIRD_DEFAULTS: &str = "bird-defaults";
 pub(super) const OWN_BFD: &str =
     "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus also counts the routes that import policy rejects; raise it by those";
@@ -300,7 +303,10 @@ impl Draft {
     fn note_misfits(&mut self, neighbor: &Neighbor, family: Family, chain: &[String]) {
         let has_prefixes = matches!(family.numbers(), [0, 1 | 2, 1 | 4 | 128]);
         let tests_prefix = |it: &Term| it.condition.reads(&|key| key.starts_with("prefix"));
-        if !has_prefixes && self.terms(chain).any(tests_prefix) {
+        let own = chain
+            .strip_prefix(&[BIRD_DEFAULTS.to_owned()])
+            .unwrap_or(chain);
+        if !has_prefixes && self.terms(own).any(tests_prefix) {
             let reason = format!(
                 "its filter tests the prefix of {family} routes, and routers differ in what that matches; check it"
             );

@@ -214,10 +214,10 @@ fn an_as_set_is_one_item_of_birds_path_mask() {
         ("* 7 8 *", false),
         ("* 2", false),
     ] {
-        let group = exact(
-            &bird_with(&format!("if bgp_path ~ [= {mask} =] then accept;")),
-            PEER,
-        );
+        let (config, _) = imported(&bird_with(&format!(
+            "if bgp_path ~ [= {mask} =] then accept;"
+        )));
+        let group = &config.peer(ip(PEER)).unwrap().group;
         assert_eq!(
             passed(&group.import, "8.0.0.0/8", attrs.clone()).is_some(),
             matches,
@@ -557,4 +557,130 @@ fn birds_subtraction_wraps_around() {
             "wraps",
         );
     }
+}
+
+/// Bugs 1435, 1437, 1438, 1439, 1447 and 1448.
+#[test]
+fn what_frr_reads_in_another_way_is_listed() {
+    let used = " neighbor 10.0.0.1 route-map M in";
+    for list in [
+        "bgp as-path access-list P seq 5 deny _[64512-65534]_",
+        "bgp as-path access-list P seq 5 deny ^[^_]+$",
+        "bgp as-path access-list P seq 5 deny ^([0-9]+_){2,}",
+        "ip prefix-list P description to be filled",
+        "ip prefix-list P seq 5 permit 16.0.0.0/16 ge 8",
+        "ip prefix-list P seq 5 permit 0.0.0.0/0 ge 0",
+    ] {
+        let kind = if list.starts_with("ip") {
+            "prefix"
+        } else {
+            "filter"
+        };
+        assert_listed(
+            &frr(&format!(" neighbor 10.0.0.1 {kind}-list P in"), list),
+            "P",
+        );
+    }
+    for line in [
+        "match ip address prefix-len 32",
+        "match metric 0",
+        "continue",
+        "on-match goto 5",
+    ] {
+        assert_listed(&frr_map(used, "", line), line);
+    }
+    assert_listed(&frr(" neighbor 10.9.0.1 remove-private-AS", ""), "65535");
+    exact(
+        &frr_map(
+            used,
+            "bgp as-path access-list P seq 5 deny _[0-46-9]_",
+            "match as-path P",
+        ),
+        PEER,
+    );
+}
+
+/// Bug 1436.
+#[test]
+fn frr_needs_a_policy_for_ebgp_since_7_4() {
+    let passes = |version| {
+        let text = frr("", "").replace(" no bgp ebgp-requires-policy\n", "");
+        let group = exact(&format!("frr version {version}\n{text}"), "10.9.0.1");
+        passed(&group.import, "16.0.0.0/24", plain()).is_some()
+    };
+    assert_eq!(
+        ["7.2.1", "7.4", "10.1-dev"].map(passes),
+        [true, false, false]
+    );
+}
+
+/// Bugs 1441 to 1444, 1448, 1449, 1494 and 1495.
+#[test]
+fn what_bird_or_junos_reads_in_another_way_is_listed() {
+    for (definitions, filter, words) in [
+        ("", "if bgp_path ~ [= * 666 =] then reject;", "AS_SET"),
+        (
+            "function f() { if net.len = 8 then return true; }",
+            "if f() then reject;",
+            "if f",
+        ),
+        (
+            "define n = 5; function g() { bgp_med = n; } function f(int n) { g(); }",
+            "f(7);",
+            "g",
+        ),
+        (
+            "function f(int n) { bgp_med = 1; if n = 2 then reject; }",
+            "f(bgp_med);",
+            "passed",
+        ),
+        (
+            "define n = 5;",
+            "if net.len = 8 then { int n = 7; bgp_med = n; }",
+            "int n",
+        ),
+        ("", "bgp_community.add((1, 2, 3));", "add"),
+        ("", "bgp_community.add([(1, 2)]);", "add"),
+        ("", "if (1, 2) ~ bgp_large_community then reject;", "large"),
+        ("", "bgp_next_hop = 192.0.2.1;", "other IP version"),
+        (
+            "",
+            "bgp_large_community.delete([(1, *, *), (1, 1, 1)]);",
+            "fault",
+        ),
+    ] {
+        let channels =
+            ["ipv4", "ipv6"].map(|it| format!("{it} {{ import filter {{ {filter} accept; }}; }};"));
+        assert_listed(&bird(definitions, &channels.concat()), words);
+    }
+    assert_listed(
+        &junos("set policy-options defaults route-filter walkup"),
+        "walkup",
+    );
+    let other = "vpn4 table a; vpn4 table b; protocol bgp q { local as 65000; neighbor 10.0.0.2 as 65000; vpn4 mpls { table b; }; }";
+    assert_listed(&bird(other, "vpn4 mpls;"), "one table");
+    exact(
+        &bird(&other.replace("{ table b", "{ table a"), "vpn4 mpls;"),
+        PEER,
+    );
+}
+
+/// Bugs 1440, 1445 and 1490.
+#[test]
+fn bird_keeps_its_zeros_and_drops_its_martians() {
+    let group = exact(
+        &bird_with("if bgp_path.last ~ [0, 23456] then reject; accept;"),
+        PEER,
+    );
+    assert!(passed(&group.import, "16.0.0.0/24", plain()).is_none());
+    let text = bird("define OFF = 0;", "disabled OFF; ipv4 { import all; };");
+    let (group, keys) = (
+        exact(&text, PEER),
+        ["0.0.0.0/0", "0.0.0.0/8", "0.1.0.0/16", "127.0.0.0/8"],
+    );
+    assert_eq!(
+        keys.map(|it| passed(&group.import, it, plain()).is_some()),
+        [true, true, false, false]
+    );
+    assert!(imported(&text).0.router.disabled_peers.is_empty());
 }

@@ -140,6 +140,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         differences,
         not_compared,
         dump_lacks_a_family,
+        refused,
     } = compared;
     let mut findings = Vec::new();
     for difference in differences.values().take(asked.limit) {
@@ -162,6 +163,10 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         text,
     )?;
     ensure!(differing == 0, "the two reflectors differ");
+    ensure!(
+        refused == 0,
+        "the other reflector sends routes that Stratus refuses: {refused}"
+    );
     ensure!(
         !dump_lacks_a_family,
         "Stratus has routes of a family that the dump lacks; dump that table too, or see why it is empty"

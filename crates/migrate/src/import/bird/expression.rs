@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 
 use crate::import::condition::{Condition, prefix_entry};
-use crate::import::draft::Draft;
-use crate::import::tokens::{DEEPEST, Token, enclosed, statements};
+use crate::import::draft::{Draft, MISREAD};
+use crate::import::tokens::{DEEPEST, Token, enclosed, statements, text};
+
+const SETS_IN_MASKS: &str = "this is imported, but to BIRD an AS_SET can stand for several items or none, and to Stratus it is one";
 
 pub(super) type Tokens<'a> = &'a [Token<'a>];
 
@@ -19,10 +21,14 @@ pub(super) struct Function<'a> {
 /// What names stand for, where an expression is.
 #[derive(Clone, Default)]
 pub(super) struct Scope<'a> {
-    pub(super) constants: BTreeMap<&'a str, Tokens<'a>>,
+    constants: BTreeMap<&'a str, Tokens<'a>>,
+    /// The names that `define` has given.
+    defined: BTreeSet<&'a str>,
     pub(super) functions: BTreeMap<&'a str, Function<'a>>,
     /// The names of local variables.
     pub(super) variables: BTreeSet<&'a str>,
+    /// Those of them, and the parameters, of the filter and the functions that are being run.
+    locals: BTreeSet<&'a str>,
     depth: usize,
 }
 
@@ -72,7 +78,46 @@ pub(super) fn inside<'a>(tokens: Tokens<'a>, open: &str, close: &str) -> Option<
     (tokens.first()?.is(open) && rest.is_empty()).then_some(inner)
 }
 
+/// BIRD's `first` or `last` AS of a path is 0 where ours matches nothing.
+fn end_of_path(key: &'static str, ranges: Vec<String>) -> Condition {
+    let has_zero = ranges.iter().any(|it| it.split('-').next() == Some("0"));
+    let has_none = has_zero.then(|| Condition::list(key, [format!("0-{}", u32::MAX)]).negated());
+    Condition::any(has_none.into_iter().chain([Condition::list(key, ranges)]))
+}
+
+/// BIRD searches a set as if no two of its items, which are in our spelling, had a member in common.
+pub(super) fn note_overlap(set: Tokens, items: &[String], draft: &mut Draft) {
+    let ends = |item: &'_ String| {
+        let part = |it: &str| match it.split_once('-').unwrap_or((it, it)) {
+            ("*", _) => (0, u64::MAX),
+            (low, high) => low.parse().ok().zip(high.parse().ok()).unwrap_or_else(|| {
+                // A type or an address is only told from others.
+                let number = it
+                    .bytes()
+                    .fold(0_u64, |sum, byte| sum.rotate_left(5) ^ u64::from(byte));
+                (number, number)
+            }),
+        };
+        item.split(':').map(part).unzip::<_, _, Vec<_>, Vec<_>>()
+    };
+    let mut all = Vec::from_iter(items.iter().map(ends));
+    // It makes one item of each first half of a pair, and those seldom meet.
+    all.retain(|(low, high)| {
+        low.len() != 2 || low[0] == high[0] || (low[1], high[1]) == (0, u64::MAX)
+    });
+    all.sort();
+    all.dedup();
+    if all.windows(2).any(|it| it[1].0 <= it[0].1) {
+        draft.note(set[0].line, &text(set), MISREAD);
+    }
+}
+
 impl<'a> Scope<'a> {
+    pub(super) fn define(&mut self, name: &'a str, value: Tokens<'a>) {
+        self.constants.insert(name, value);
+        self.defined.insert(name);
+    }
+
     /// The value of a constant, or else the tokens themselves.
     pub(super) fn value(&self, mut tokens: Tokens<'a>) -> Tokens<'a> {
         for _ in 0..DEEPEST {
@@ -115,6 +160,7 @@ impl<'a> Scope<'a> {
     /// Makes a constant of each variable that `body` sets once, to a constant, and under no condition.
     pub(super) fn entering(mut self, body: Tokens<'a>, parameters: &[&'a str]) -> Scope<'a> {
         self.variables.extend(parameters);
+        self.locals.extend(parameters);
         for name in self.variables.iter().filter(|it| assignments(body, it) > 0) {
             self.constants.remove(name);
         }
@@ -123,6 +169,7 @@ impl<'a> Scope<'a> {
                 continue;
             };
             self.variables.insert(name);
+            self.locals.insert(name);
             self.constants.remove(name);
             let is_set_once = assignments(body, name) == 1 && !parameters.contains(&name);
             let is_literal = |value: &Tokens| {
@@ -142,8 +189,9 @@ impl<'a> Scope<'a> {
 
     /// Whether [`Scope::entering`] has dealt with a statement.
     pub(super) fn is_absorbed(&self, statement: Tokens<'a>) -> bool {
-        self.assignment(statement)
-            .is_some_and(|(name, value)| value.is_none() || self.constants.contains_key(name))
+        self.assignment(statement).is_some_and(|(name, value)| {
+            value.is_none() || self.locals.contains(name) && self.constants.contains_key(name)
+        })
     }
 
     /// The body of the function that `tokens` call, and the scope in which it runs.
@@ -156,6 +204,13 @@ impl<'a> Scope<'a> {
         scope.depth += 1;
         let declarations = function.parameters.split(|it| it.is(";") || it.is(","));
         let parameters = Vec::from_iter(declarations.filter_map(|it| Some(it.last()?.text)));
+        // The function must not see its caller's names in place of those of the file.
+        let is_shadowed = |it: &Token| {
+            self.defined.contains(it.text)
+                && self.locals.contains(it.text)
+                && !parameters.contains(&it.text)
+        };
+        (!function.body.iter().any(is_shadowed)).then_some(())?;
         for (parameter, argument) in parameters.iter().zip(cut(inside(rest, "(", ")")?, ",")) {
             // The names in an argument are looked up inside the function, where its own would hide them.
             let is_hidden = |it: &Token| {
@@ -218,7 +273,7 @@ impl<'a> Scope<'a> {
 
     /// A function made of `if ... then return ...;` and a last `return`.
     fn returned(&self, body: Tokens<'a>, draft: &mut Draft) -> Option<Condition> {
-        let mut cases = Vec::new();
+        let (mut cases, mut returns) = (Vec::new(), false);
         for statement in statements(body)
             .into_iter()
             .filter(|it| !self.is_absorbed(it.head))
@@ -233,12 +288,14 @@ impl<'a> Scope<'a> {
                 .block
                 .map_or(Some(then), |block| block.split_last().map(|it| it.1))?;
             let (_, value) = then.split_first().filter(|it| it.0.is("return"))?;
+            returns |= guard == Condition::ALWAYS;
             cases.push((true, guard.clone().and(self.condition(value, draft)?)));
             if cases.last()?.1 != guard {
                 cases.push((false, guard));
             }
         }
-        Some(Condition::first_match(cases))
+        // To run off the end is an error, at which BIRD rejects the route.
+        returns.then(|| Condition::first_match(cases))
     }
 
     fn comparison(&self, name: &str, sign: &str, right: Tokens<'a>) -> Option<Condition> {
@@ -279,8 +336,12 @@ impl<'a> Scope<'a> {
             ("net", _) => within(value, IpNet::prefix_len)?,
             ("from", _) if is_address => Condition::list("peer", [value]),
             ("bgp_next_hop", _) if is_address => Condition::list("next_hop", [value]),
-            ("bgp_path.first", _) => Condition::list("first_as", [value.parse::<u32>().ok()?]),
-            ("bgp_path.last", _) => Condition::list("origin_as", [value.parse::<u32>().ok()?]),
+            ("bgp_path.first", _) => {
+                end_of_path("first_as", vec![value.parse::<u32>().ok()?.to_string()])
+            }
+            ("bgp_path.last", _) => {
+                end_of_path("origin_as", vec![value.parse::<u32>().ok()?.to_string()])
+            }
             ("bgp_origin", _) => {
                 Condition::key("origin", value.strip_prefix("ORIGIN_")?.to_lowercase())
             }
@@ -299,7 +360,13 @@ impl<'a> Scope<'a> {
                 .is_some_and(|it| it.starts_with("bgp_") && it.ends_with("community"))
         };
         if is_list(left) || is_list(right) {
-            let communities = self.communities(if is_list(left) { right } else { left })?;
+            let (list, set) = if is_list(left) {
+                (left, right)
+            } else {
+                (right, left)
+            };
+            let communities = self.communities(self.word(list)?, set)?;
+            note_overlap(set, &communities, draft);
             return Some(Condition::any(
                 communities.iter().map(|it| Condition::community(it)),
             ));
@@ -309,24 +376,26 @@ impl<'a> Scope<'a> {
         }
         let (name, value) = (self.word(left)?, self.value(right));
         if let Some(mask) = inside(value, "[=", "=]").filter(|_| name == "bgp_path") {
+            if !matches!(mask, [before, _, after] if before.is("*") && after.is("*")) {
+                draft.note(value[0].line, &text(value), SETS_IN_MASKS);
+            }
             return Some(Condition::key("as_path", self.path_mask(mask)?));
         }
         let Some(items) = self.items(right) else {
             return within(self.word(right)?, IpNet::max_prefix_len).filter(|_| name == "net");
         };
-        let ranges = |key| {
-            Some(Condition::list(
-                key,
-                items
-                    .iter()
-                    .map(|it| self.range(it))
-                    .collect::<Option<Vec<_>>>()?,
-            ))
+        let mut ranges = || {
+            let all = items
+                .iter()
+                .map(|it| self.range(it))
+                .collect::<Option<Vec<_>>>()?;
+            note_overlap(right, &all, draft);
+            Some(all)
         };
         match name {
-            "bgp_path" => ranges("as_path_contains"),
-            "bgp_path.first" => ranges("first_as"),
-            "bgp_path.last" => ranges("origin_as"),
+            "bgp_path" => Some(Condition::list("as_path_contains", ranges()?)),
+            "bgp_path.first" => Some(end_of_path("first_as", ranges()?)),
+            "bgp_path.last" => Some(end_of_path("origin_as", ranges()?)),
             "net" => {
                 let entries = items
                     .iter()
@@ -345,7 +414,7 @@ impl<'a> Scope<'a> {
         }
     }
 
-    fn items(&self, set: Tokens<'a>) -> Option<Vec<Tokens<'a>>> {
+    pub(super) fn items(&self, set: Tokens<'a>) -> Option<Vec<Tokens<'a>>> {
         let mut items = cut(inside(self.value(set), "[", "]")?, ",");
         items.retain(|it| !it.is_empty());
         Some(items)
@@ -361,8 +430,8 @@ impl<'a> Scope<'a> {
         }
     }
 
-    /// One community or a set of them, of any kind.
-    pub(super) fn communities(&self, tokens: Tokens<'a>) -> Option<Vec<String>> {
+    /// One community or a set of them. Another kind than the `attribute` has is an error, at which BIRD rejects the route.
+    pub(super) fn communities(&self, attribute: &str, tokens: Tokens<'a>) -> Option<Vec<String>> {
         let one = |tokens: Tokens<'a>| {
             let parts = cut(inside(self.value(tokens), "(", ")")?, ",");
             let is_extended = matches!(self.word(parts[0]), Some("rt" | "ro"));
@@ -379,7 +448,13 @@ impl<'a> Scope<'a> {
                 .enumerate()
                 .map(part)
                 .collect::<Option<Vec<_>>>()?;
-            matches!(parts.len(), 2 | 3).then(|| parts.join(":"))
+            let fitting = match (parts.len(), is_extended) {
+                (2, false) => "bgp_community",
+                (3, false) => "bgp_large_community",
+                (3, true) => "bgp_ext_community",
+                _ => return None,
+            };
+            (attribute == fitting).then(|| parts.join(":"))
         };
         self.items(tokens)
             .unwrap_or(vec![tokens])

@@ -3,7 +3,7 @@
 //! Each statement becomes a term, under the conditions of all the `if`s around it. That is exact
 //! unless a term changes what the condition of a later one of the same `if` looks at.
 
-use super::expression::{Scope, Tokens, cut, has_med, inside};
+use super::expression::{Scope, Tokens, cut, has_med, inside, note_overlap};
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
 use crate::import::policy::{Action, Term, pruned};
@@ -133,12 +133,19 @@ impl<'a> Filter<'_, 'a> {
         };
         if let Some((body, scope)) = self.scope.call(tokens) {
             let (scope, draft) = (&scope, &mut *self.draft);
-            return Filter {
+            let depth = self.depth;
+            let terms = Filter {
                 scope,
                 draft,
-                depth: self.depth,
+                depth,
             }
             .block(body);
+            if tokens[1..].iter().any(|it| it.text.starts_with("bgp_"))
+                && terms.iter().any(|it| it.action.is_none())
+            {
+                self.note(tokens, "the function is passed an attribute as it was before its changes, and Stratus tests it as it is");
+            }
+            return terms;
         }
         let mut term = Term::new(Condition::ALWAYS, action);
         if action.is_none() && self.edit(tokens, &mut term).is_none() {
@@ -158,7 +165,7 @@ impl<'a> Filter<'_, 'a> {
         error.into_iter().chain([term]).collect()
     }
 
-    fn edit(&self, tokens: Tokens<'a>, term: &mut Term) -> Option<()> {
+    fn edit(&mut self, tokens: Tokens<'a>, term: &mut Term) -> Option<()> {
         let (first, rest) = tokens.split_first()?;
         if let Some((name, method)) = first.text.split_once('.') {
             return self.method(name, method, inside(rest, "(", ")").unwrap_or(rest), term);
@@ -202,17 +209,18 @@ impl<'a> Filter<'_, 'a> {
     }
 
     fn method(
-        &self,
+        &mut self,
         name: &str,
         method: &str,
         argument: Tokens<'a>,
         term: &mut Term,
     ) -> Option<()> {
-        let communities = || {
-            self.scope
-                .communities(argument)
-                .filter(|_| name.ends_with("community"))
-        };
+        let communities = self.scope.communities(name, argument);
+        note_overlap(
+            argument,
+            communities.as_deref().unwrap_or_default(),
+            self.draft,
+        );
         match (name, method) {
             ("bgp_path", "prepend") => {
                 (self.scope.number(argument) == self.draft.asn).then(|| term.set("prepend", 1))
@@ -223,8 +231,10 @@ impl<'a> Filter<'_, 'a> {
             ("bgp_large_community", "empty") => {
                 term.edit_communities("remove_community", vec!["*:*:*".into()])
             }
-            (_, "add") => term.edit_communities("add_community", communities()?),
-            (_, "delete") => term.edit_communities("remove_community", communities()?),
+            (_, "add") if self.scope.items(argument).is_none() => {
+                term.edit_communities("add_community", communities?)
+            }
+            (_, "delete") => term.edit_communities("remove_community", communities?),
             _ => None,
         }
     }

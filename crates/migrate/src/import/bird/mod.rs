@@ -2,6 +2,7 @@
 
 mod expression;
 mod filter;
+mod implicit;
 
 use std::collections::BTreeMap;
 
@@ -61,7 +62,9 @@ struct Reader<'a> {
     filters: BTreeMap<&'a str, Tokens<'a>>,
     /// The options of each template and protocol, with those that it inherits.
     options: BTreeMap<&'a str, Vec<Statement<'a>>>,
-    /// The first that a channel of each family has named.
+    /// The first that was declared of each type, which a channel uses unless it names another.
+    default_tables: BTreeMap<Family, String>,
+    /// The first that a channel of each family has used.
     tables: BTreeMap<Family, String>,
     draft: Draft,
 }
@@ -105,7 +108,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
 }
 
 fn is_on(words: &[&str]) -> bool {
-    !matches!(words, [.., "off" | "no"])
+    !matches!(words, [.., "off" | "no" | "0"])
 }
 
 fn family(words: &[&str]) -> Option<Family> {
@@ -143,7 +146,7 @@ impl<'a> Reader<'a> {
             {
                 self.draft.router_id = Some(id)
             }
-            ["define", name, "=", ..] => _ = self.scope.constants.insert(name, &head[3..]),
+            ["define", name, "=", ..] => self.scope.define(name, &head[3..]),
             ["filter", name, ..] => {
                 self.draft.define(statement.line(), "filter", name);
                 self.filters.insert(name, block);
@@ -188,6 +191,11 @@ impl<'a> Reader<'a> {
                 ..,
             ]
             | [_, "table", _] => {
+                if let [kind, "table", name] = statement.words()[..]
+                    && let Some(family) = family(&[kind]).or(family(&[kind, "mpls"]))
+                {
+                    self.default_tables.entry(family).or_insert(name.to_owned());
+                }
                 let last = block.last().or(head.last()).map_or(0, |it| it.line);
                 self.draft.unrelated.extend(statement.line()..=last);
             }
@@ -362,6 +370,15 @@ impl<'a> Reader<'a> {
                     _ => self.channel_option(option, family, neighbor),
                 }
             }
+            let default = self.default_tables.get(&family).cloned();
+            if !options
+                .iter()
+                .any(|it| it.words().first() == Some(&"table"))
+                && !Family::UNICAST.contains(&family)
+                && !self.is_the_one_table(family, &default.unwrap_or_default())
+            {
+                self.draft.note(neighbor.line, session.name, ONE_TABLE);
+            }
             limits.insert(family, limit);
             let name = neighbor.group.as_deref().unwrap_or(session.name);
             for (at, direction, otherwise) in
@@ -375,10 +392,16 @@ impl<'a> Reader<'a> {
             }
         }
         self.draft.set_families(neighbor, &limits);
+        implicit::drop_martians(&mut chains[0], &mut self.draft);
         for (key, each) in ["import", "export"].into_iter().zip(chains) {
+            implicit::note_next_hops(neighbor, &each, &mut self.draft);
             self.draft.set_chain(neighbor, key, each);
         }
         self.draft.add(session.neighbor);
+    }
+
+    fn is_the_one_table(&mut self, family: Family, name: &str) -> bool {
+        self.tables.entry(family).or_insert_with(|| name.to_owned()) == name
     }
 
     fn channel_option(&mut self, option: &Statement, family: Family, neighbor: &mut Neighbor) {
@@ -401,8 +424,7 @@ impl<'a> Reader<'a> {
             ["table", "master4" | "master6"] | ["next", "hop", "self", _] => {}
             // Only unicast has default tables.
             ["table", name]
-                if !Family::UNICAST.contains(&family)
-                    && self.tables.entry(family).or_insert_with(|| name.to_owned()) == name => {}
+                if !Family::UNICAST.contains(&family) && self.is_the_one_table(family, name) => {}
             ["table", _] => self.note(option, ONE_TABLE),
             _ if NEEDLESS.iter().any(|it| words.join(" ").starts_with(it)) => {}
             _ => self.note_unknown(option),

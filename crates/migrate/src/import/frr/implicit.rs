@@ -51,7 +51,14 @@ pub(super) fn note_removals(neighbor: &Neighbor, chain: &[String], draft: &mut D
         draft.note_peer(neighbor, "its outbound map tests or adds to the MED, which FRR has removed by then, and Stratus has not; check it");
     }
     let uses_path = |it: &Term| tests(it, "as_path") || it.edits.contains_key("prepend");
-    if neighbor.settings.contains_key("remove_private_as") && draft.terms(chain).any(uses_path) {
+    if !neighbor.settings.contains_key("remove_private_as") {
+        return;
+    }
+    draft.note_peer(
+        neighbor,
+        "FRR counts AS 65535 as private, and Stratus only those of RFC 6996",
+    );
+    if draft.terms(chain).any(uses_path) {
         draft.note_peer(neighbor, "its outbound filter tests or changes the AS path, from which Stratus removes private numbers only afterwards; check it");
     }
 }

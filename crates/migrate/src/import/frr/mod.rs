@@ -125,12 +125,33 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
             ),
         }
     }
-    let external = sessions.iter().filter(|it| it.is_external);
-    let external = Condition::list("peer", external.map(|it| it.neighbor.range.to_string()));
+    let external = from_external_peers(&sessions);
     for session in sessions {
         session.finish(&global, &external, &sorted, &mut draft);
     }
     Ok(draft)
+}
+
+/// A range may have neighbors of the other kind inside it, and the longest match counts.
+fn from_external_peers(sessions: &[Session]) -> Condition {
+    let mut all = Vec::from_iter(
+        sessions
+            .iter()
+            .map(|it| (it.is_external, it.neighbor.range)),
+    );
+    let mut wide = all.clone();
+    wide.retain(|(is_external, range)| *is_external && range.prefix_len() < range.max_prefix_len());
+    all.retain(|(is_external, range)| *is_external || wide.iter().any(|it| it.1.contains(range)));
+    all.sort_by_key(|(is_external, range)| {
+        (range.max_prefix_len() - range.prefix_len(), *is_external)
+    });
+    let peers = |run: &[(bool, ipnet::IpNet)]| {
+        (
+            run[0].0,
+            Condition::list("peer", run.iter().map(|it| it.1.to_string())),
+        )
+    };
+    Condition::first_match(all.chunk_by(|a, b| a.0 == b.0).map(peers))
 }
 
 /// The first line, the name and the peer group of each neighbor and range.
@@ -176,8 +197,10 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
                 (global.hold_time, global.requires_policy) = (9, false)
             }
             ["frr", "version", version] => {
-                let major = version.split('.').next().and_then(|it| it.parse().ok());
-                global.enforces_first_as = major >= Some(10);
+                let numbers = version.split(['.', '-']).map_while(|it| it.parse().ok());
+                let numbers = Vec::<u32>::from_iter(numbers);
+                global.enforces_first_as = numbers[..] >= [10][..];
+                global.requires_policy &= numbers.is_empty() || numbers[..] >= [7, 4][..];
             }
             ["bgp", "router-id", id] if let Ok(id) = id.parse() => draft.router_id = Some(id),
             ["bgp", "cluster-id", id] if let Some(id) = identifier(id) => {

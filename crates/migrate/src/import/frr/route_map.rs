@@ -7,7 +7,7 @@ use toml::Value;
 
 use super::lines::{Entry, Line, Sorted};
 use crate::import::condition::{self, Condition, prefix_entry};
-use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
+use crate::import::draft::{Draft, MISREAD, NO_CHANGE, NO_CONDITION};
 use crate::import::policy::{Action, Term, prepends};
 
 const NO_PREFERENCE: &str = "in this map a route from eBGP has LOCAL_PREF 0 in FRR 8, and 100 in Stratus; set a value first";
@@ -43,7 +43,7 @@ pub(super) fn terms(
                 line.note_gap(draft, NO_CONDITION);
                 term.condition = Condition::NEVER;
             }
-            statement(line, &mut term, next, sorted, draft);
+            statement(line, &mut term, (**sequence, next), sorted, draft);
             match (term.edits.remove("next_hop"), line.words.get(1)) {
                 (None, _) => {}
                 (set, Some(&"ip")) => ipv4_next_hop = set,
@@ -97,12 +97,18 @@ fn in_force<'a>(lines: &'a [Line<'a>]) -> impl Iterator<Item = &'a Line<'a>> {
     lines.iter().filter(move |it| last[kind(it)] == it.number)
 }
 
-fn statement(line: &Line, term: &mut Term, next: Option<u32>, sorted: &Sorted, draft: &mut Draft) {
+fn statement(
+    line: &Line,
+    term: &mut Term,
+    (own, next): (u32, Option<u32>),
+    sorted: &Sorted,
+    draft: &mut Draft,
+) {
     let is_next = |target: &str| {
         target
             .parse::<u32>()
             .ok()
-            .is_some_and(|it| next.is_none_or(|next| it <= next))
+            .is_some_and(|it| it > own && next.is_none_or(|next| it <= next))
     };
     match line.words[..] {
         ["description", ..] => {}
@@ -118,7 +124,7 @@ fn statement(line: &Line, term: &mut Term, next: Option<u32>, sorted: &Sorted, d
                 line.note_gap(draft, NO_CHANGE);
             }
         }
-        ["on-match", "next"] | ["continue"] => go_on(term, next),
+        ["on-match", "next"] => go_on(term, next),
         ["on-match", "goto", target] | ["continue", target] if is_next(target) => go_on(term, next),
         _ => line.note_gap(
             draft,
@@ -142,12 +148,13 @@ fn condition(words: &[&str], sorted: &Sorted, draft: &mut Draft) -> Option<Condi
     };
     match *words {
         [kind @ ("ip" | "ipv6"), "address", "prefix-list", name] => list(kind, name, sorted, draft),
-        ["ip" | "ipv6", "address", "prefix-len", length] => number("prefix_length", length),
         ["ip" | "ipv6", "next-hop", "address", next_hop] => address("next_hop", next_hop),
         ["as-path", name] => list("as-path", name, sorted, draft),
         ["community", name] => list("community-list", name, sorted, draft),
         ["large-community", name] => list("large-community-list", name, sorted, draft),
         ["extcommunity", name] => list("extcommunity-list", name, sorted, draft),
+        // FRR 8.4 drops this statement.
+        ["metric", "0"] => None,
         ["metric", metric] => number("med", metric),
         ["local-preference", preference] => number("local_pref", preference),
         ["origin", origin] => Some(Condition::key("origin", origin)),
@@ -172,8 +179,13 @@ pub(super) fn list(
 }
 
 fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Option<Condition> {
-    let entries = sorted.lists.get(&(kind, name)).into_iter();
-    let entries = Vec::from_iter(entries.flat_map(|list| list.values()));
+    let list = sorted.lists.get(&(kind, name));
+    // One with only a description permits all or nothing, by where it is used.
+    list.is_none_or(|it| !it.is_empty()).then_some(())?;
+    let entries = Vec::from_iter(list.into_iter().flat_map(|list| list.values()));
+    for entry in entries.iter().filter(|it| is_misread(kind, it, sorted)) {
+        entry.line.note(draft, MISREAD);
+    }
     let mut runs = Vec::new();
     for run in entries.chunk_by(|a, b| a.permits == b.permits) {
         let each = run.iter().copied();
@@ -197,7 +209,7 @@ fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Opti
             "as-path" => {
                 // One expression is one table, however many alternatives it has.
                 let alternatives = Vec::from_iter(each.map(|it| it.line.words.join(" ")));
-                (!alternatives.iter().any(|it| has_interval(it))).then_some(())?;
+                (!alternatives.iter().any(|it| is_foreign(it))).then_some(())?;
                 Condition::key("as_path", alternatives.join("|"))
             }
             _ => {
@@ -216,14 +228,32 @@ fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Opti
     Some(Condition::first_match(runs))
 }
 
-/// What Stratus reads as an interval is plain text to FRR.
-fn has_interval(expression: &str) -> bool {
-    let mut pieces = expression.split(']');
-    pieces.any(|it| {
-        it.split('[')
-            .next()
-            .is_some_and(|outside| outside.contains('-'))
-    })
+/// Whether Stratus reads an expression in another way. FRR has no intervals, and expands `_` inside brackets too.
+fn is_foreign(expression: &str) -> bool {
+    let mut pieces = expression
+        .split(']')
+        .map(|it| it.split_once('[').unwrap_or((it, "")));
+    config::has_as_range(expression)
+        || pieces.any(|(outside, inside)| outside.contains('-') || inside.contains('_'))
+}
+
+/// Whether FRR is known not to do what an entry says.
+fn is_misread(kind: &str, entry: &Entry, sorted: &Sorted) -> bool {
+    let words = &entry.line.words;
+    let entries = sorted.route_maps.values().flat_map(BTreeMap::values);
+    let mut statements = entries.flat_map(|it| &it.1);
+    match kind {
+        // The C library miscounts the repetitions of a group that has an anchor.
+        "as-path" => words
+            .iter()
+            .any(|it| it.contains("_){") || it.contains("(_") && it.contains("){")),
+        // It expects a route's communities to be sorted, which they are not after a change.
+        "extcommunity-list" => {
+            words.iter().filter(|it| it.contains(':')).count() > 1
+                && statements.any(|it| it.words.starts_with(&["set", "extcommunity"]))
+        }
+        _ => false,
+    }
 }
 
 fn prefix(kind: &str, words: &[&str]) -> Option<String> {
@@ -250,7 +280,9 @@ fn prefix(kind: &str, words: &[&str]) -> Option<String> {
         }
         _ => return None,
     };
-    prefix_entry(prefix, shortest, longest)
+    // FRR refuses a `ge` below the length, and takes `ge 0` for no bound at all.
+    let is_odd = bounds.contains(&"ge") && shortest < prefix.prefix_len() || bounds == ["ge", "0"];
+    prefix_entry(prefix, shortest, longest).filter(|_| !is_odd)
 }
 
 /// Those of one entry, all of which a route must have.

@@ -104,6 +104,8 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
                         }
                         draft.asn = Some(asn);
                     }
+                    // These change what other statements mean. All else there counts only where it is named.
+                    ["policy-options", "defaults" | "vsi-policy", ..] => note(unknown::UNKNOWN),
                     ["policy-options", kind, name, ..] => {
                         if *kind == "policy-statement" {
                             draft.define(line.number, kind, name);

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     TargetFilter,
-    inspect::{Outbound, by_targets::Targets, class_of},
+    inspect::{Outbound, by_targets::Targets, class_of, own_key},
     secret::SecretHash,
     target_filter::targets_of,
 };
@@ -65,7 +65,7 @@ impl Audience {
     /// What becomes of the default routes that we originate for it, if the table has none.
     pub(super) fn of_own_defaults(&self) -> Tally {
         let mut tally = Tally::default();
-        for key in Family::UNICAST.into_iter().filter_map(Key::default_route) {
+        for key in Family::ALL.into_iter().filter_map(own_key) {
             let [old, new] = [OLD, NEW].map(|side| self.own_default(side, &key));
             let change = match (old, new) {
                 _ if old == new => None,
