@@ -30,7 +30,7 @@ def pick(*choices):
 
 def translated(text):
     new, notes = imported(text)
-    return new, [it for it in notes if "AS 65535" not in it and "an AS_SET can stand" not in it]
+    return new, [it for it in notes if not (new and ("AS 65535" in it or "an AS_SET can stand" in it))]
 
 
 def some(make, most=3):
@@ -217,7 +217,7 @@ class Frr:
         }[kind]
         if expressions and draw.random() < 0.4:
             return self.list_of([f"bgp {kind}-list expanded"], lambda _: pick(*expressions), denies)
-        return self.list_of([f"bgp {kind}-list standard"], lambda _: " ".join(sorted(some(plain, pick(1, 1, 2)))), denies)
+        return self.list_of([f"bgp {kind}-list standard"], lambda _: " ".join(sorted(some(plain, pick(1, 1, 2) if expressions else 1))), denies)
 
     def entry(self, sequence):
         kind = pick("ip", "ip", "ipv6")

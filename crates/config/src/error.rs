@@ -49,8 +49,9 @@ impl Mistake {
         let rest = text.get(start..limit).unwrap_or_default();
         let line = rest.lines().next().unwrap_or_default().trim();
         let mut excerpt: String = line.chars().take(LONGEST_EXCERPT).collect();
-        if let Some(at) = excerpt.find("password") {
-            excerpt.replace_range(at.., &format!("password = {HIDDEN}"));
+        // A slip may have taken the first letters.
+        if let Some(at) = excerpt.find("ssword") {
+            excerpt.replace_range(at.., &format!("ssword = {HIDDEN}"));
         }
         if let Some(at) = value_of_unknown_key(&excerpt) {
             excerpt.replace_range(at.., HIDDEN);
@@ -178,7 +179,10 @@ fn is_among_passwords(above: &str) -> bool {
 fn may_end_a_password(above: &str, line: &str) -> bool {
     let last = above.trim_end().lines().last().unwrap_or_default();
     let stands_alone = line.contains('=') || line.starts_with('[');
-    last.contains("password") && (last.ends_with('=') || !stands_alone)
+    let is_in_quotes = ['"', '\'']
+        .iter()
+        .any(|&it| last.matches(it).count() % 2 == 1);
+    last.contains("password") && (last.ends_with('=') || is_in_quotes || !stands_alone)
 }
 
 impl std::fmt::Display for Error {
@@ -213,6 +217,9 @@ fn no_excerpt_shows_a_value_whose_key_is_on_an_earlier_line() {
     };
     for text in [
         "password =\n'hunter2'",
+        "password = 'c2Vj\nhunter2=='",
+        "password = 'c2Vj\n[hunter2'",
+        "'assword = \"hunter2\"",
         "password = [\n'hunter1',\n'hunter2'",
         "passwords = [\n{ id = 1 },\n\n['hunter2']]",
         "a = { # password =\n\n'hunter2', b = 2 }",

@@ -53,23 +53,34 @@ pub fn wrong(config: &Config, map: &Map, listening: &Listening) -> Vec<WrongAddr
 }
 
 /// The addresses `in_force` that a rollback keeps. It goes back to an `earlier` address only if the
-/// node listens there, as after a mistake that was applied.
+/// node listens there, as after a mistake that was applied. It does so `on_earlier_second` too if it is named there.
 pub fn kept_by_rollback(
     in_force: &Config,
     earlier: &Config,
     listening: &Listening,
+    on_earlier_second: &[String],
 ) -> Vec<NodeAddresses> {
     let keep = |node: &config::Node| {
-        let before = earlier.node(&node.name)?.address;
-        (before != node.address && listening.get(&node.name) != Some(&before)).then(|| {
-            NodeAddresses {
-                name: node.name.clone(),
-                address: node.address,
-                second_address: node.second_address,
-            }
+        let before = earlier.node(&node.name)?;
+        let keeps_first =
+            before.address != node.address && listening.get(&node.name) != Some(&before.address);
+        let keeps_second = has_left_second(before, node) && !on_earlier_second.contains(&node.name);
+        (keeps_first || keeps_second).then(|| NodeAddresses {
+            name: node.name.clone(),
+            address: if keeps_first {
+                node.address
+            } else {
+                before.address
+            },
+            second_address: node.second_address,
         })
     };
     in_force.nodes.iter().filter_map(keep).collect()
+}
+
+/// Whether a node had a `second_address` `before` that it has no longer.
+pub fn has_left_second(before: &config::Node, now: &config::Node) -> bool {
+    before.second_address.is_some() && before.second_address != now.second_address
 }
 
 /// The nodes to which `file` gives other addresses than the `saved` text does, as `file` has them.

@@ -298,9 +298,16 @@ impl Running {
             Some(_) if membership(new) != membership(&self.config) => {
                 return Err(Refused::Conflict(CANNOT_PROMISE.into()));
             }
-            None if !from_file => Terms::Rollback {
-                has_timed_out: false,
-            },
+            // Other zones give nodes other shares of the work, for which they may lack the memory.
+            None if !from_file
+                && (asked.force
+                    || self.awaits_confirmation()
+                    || zones(new) == zones(&self.config)) =>
+            {
+                Terms::Rollback {
+                    has_timed_out: false,
+                }
+            }
             confirm_within_s => Terms::Usual {
                 confirm_within_s,
                 is_rollback: !from_file,
@@ -391,9 +398,18 @@ pub fn require_gateways(old: &Config, new: &Config) -> Result<(), Refused> {
     }
 }
 
-fn membership(config: &Config) -> BTreeMap<&str, SocketAddr> {
+fn membership(config: &Config) -> BTreeMap<&str, (SocketAddr, Option<SocketAddr>)> {
     let nodes = config.nodes.iter();
-    nodes.map(|node| (&*node.name, node.address)).collect()
+    nodes
+        .map(|it| (&*it.name, (it.address, it.second_address)))
+        .collect()
+}
+
+fn zones(config: &Config) -> BTreeMap<&str, &str> {
+    let nodes = config.nodes.iter();
+    nodes
+        .filter_map(|it| Some((&*it.name, it.zone.as_deref()?)))
+        .collect()
 }
 
 #[cfg(test)]

@@ -10,6 +10,8 @@ pub const CURRENT_ROAS: &str = "current ROAs";
 pub const COSTS: &str = "IGP costs";
 /// Those follow BGP-LS just now. Only a silent cluster names this.
 pub const CURRENT_COSTS: &str = "current IGP costs";
+/// The same of a cluster that speaks. It names this only as held, as the lack would excuse the other's.
+pub const FEED: &str = "a complete BGP-LS feed";
 /// Every shard decides by the facts in the log.
 pub const APPLIED: &str = "decisions by its newest ROAs and costs";
 
@@ -23,6 +25,11 @@ pub fn awaited<'a>(old: &'a Status, new: &'a Status) -> Option<&'a str> {
     if new.lacks_facts && new.lacked_facts.is_empty() {
         let old_has_none = old.held_facts == [APPLIED] && old.lacks_facts;
         return (!old_has_none).then_some("ROAs or IGP costs");
+    }
+    // Nor does it say whether its costs are from an earlier hand-over, which they are without a feed.
+    let holds = |kind| old.held_facts.iter().any(|it| it == kind);
+    if new.held_facts.is_empty() && new.lacked_facts.is_empty() && holds(COSTS) && !holds(FEED) {
+        return Some(FEED);
     }
     (new.lacked_facts.iter().map(String::as_str)).find(|it| !is_excused(it))
 }
@@ -53,4 +60,18 @@ fn a_lack_is_excused_only_by_the_same_lack() {
     ] {
         assert_eq!(awaited(old, new).is_some(), waits, "{old:?} {new:?}");
     }
+}
+
+/// Bug 1451.
+#[test]
+fn a_release_that_names_no_kinds_takes_over_only_while_the_feed_is_up() {
+    let holding = |held: &[&str]| Status {
+        held_facts: held.iter().map(|&it| it.into()).collect(),
+        ..Status::default()
+    };
+    let awaits = |held| awaited(&holding(held), &holding(&[])).is_some();
+    assert_eq!(
+        [&[COSTS][..], &[COSTS, FEED], &[ROAS]].map(awaits),
+        [true, false, false]
+    );
 }

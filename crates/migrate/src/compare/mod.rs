@@ -139,6 +139,8 @@ impl Comparison {
                 let source = self.theirs.dump.map_or("session", |_| "dump");
                 let what = format!("the family {}, which the {source} lacks", key.family());
                 self.found.not_compared.insert(what);
+                self.theirs.is_client_constrained |=
+                    self.theirs.dump.is_none() && key.family() == Family::RtConstrain;
                 self.found.dump_lacks_a_family = self.theirs.dump.is_some();
             }
             None => {}

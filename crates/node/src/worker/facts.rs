@@ -55,7 +55,7 @@ impl Worker {
 
     /// The [kinds](handover::facts) that the configuration asks for, each with whether this thread's shards go by it.
     pub fn wanted_facts(&self) -> Vec<(&'static str, bool)> {
-        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, CURRENT_ROAS, ROAS};
+        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, CURRENT_ROAS, FEED, ROAS};
         let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
         let Some(((view, decider), facts)) = decider.zip(self.facts()) else {
             return vec![(APPLIED, false)];
@@ -73,11 +73,10 @@ impl Worker {
             let has_costs = facts.cost_summary().is_some_and(|it| it.routers > 0);
             kinds.push((COSTS, has_costs));
             // A silent cluster has heard nothing of the IGP between two upgrades.
-            if has_costs && !view.map.duty.speaks() {
-                kinds.push((
-                    CURRENT_COSTS,
-                    facts.cost_summary().is_some_and(|it| it.frozen.is_none()),
-                ));
+            let is_current = facts.cost_summary().is_some_and(|it| it.frozen.is_none());
+            match view.map.duty.speaks() {
+                false => kinds.extend(has_costs.then_some((CURRENT_COSTS, is_current))),
+                true => kinds.extend(is_current.then_some((FEED, true))),
             }
         }
         kinds

@@ -80,6 +80,8 @@ pub(super) enum Question {
     Actions,
     Bmp(super::bmp::Ask),
     Outside(outside::Ask),
+    /// By how much the node's saved state can grow, if it can tell.
+    SpareBytes,
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -91,6 +93,7 @@ impl Question {
     pub(super) fn is_slow(encoded: &[u8]) -> bool {
         let slow = [
             Question::Prepare(String::new()),
+            Question::SpareBytes,
             Question::Try(super::nodes::doctor::Task::Examine),
             Question::Outside(outside::Ask::Connect(String::new())),
         ];
@@ -209,6 +212,11 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
         Question::Outside(ask) => outside::answer(handle, &api.relay, &api.data_dir, ask).await,
         Question::Acted(actions) => encode(&api.trail.add(actions)),
+        Question::SpareBytes => {
+            let data_dir = api.data_dir.clone();
+            let spare = crate::runtime::aside(move || crate::disk::spare_bytes(&data_dir));
+            encode(&spare.await.flatten())
+        }
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),

@@ -64,7 +64,7 @@ impl Connection {
     ) -> anyhow::Result<()> {
         let text = match self.json {
             true => serde_json::to_string_pretty(value)? + "\n",
-            false => text(value),
+            false => harmless(&text(value)),
         };
         Ok(std::io::stdout().write_all(text.as_bytes())?)
     }
@@ -343,6 +343,14 @@ impl Call<'_> {
 fn whole_lines(pending: &mut Vec<u8>) -> Vec<u8> {
     let last = pending.iter().rposition(|&byte| byte == b'\n');
     pending.drain(..last.map_or(0, |it| it + 1)).collect()
+}
+
+/// Names from a file may hold what a terminal would obey.
+fn harmless(text: &str) -> String {
+    text.replace(
+        |it: char| it.is_control() && !it.is_ascii_whitespace(),
+        "\u{fffd}",
+    )
 }
 
 #[cfg(test)]

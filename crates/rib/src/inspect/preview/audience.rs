@@ -221,7 +221,10 @@ impl Audience {
         };
         let content = |it: &Sent| (it.attrs, &field.row(it.offer).nlri);
         let only_on = |side: usize| {
-            let is_lacking = |it: &&Sent| sent(1 - side).all(|other| content(other) != content(it));
+            // With ADD-PATH, a peer can hold several paths that are alike.
+            let copies =
+                |side, of: &Sent| sent(side).filter(|it| content(it) == content(of)).count();
+            let is_lacking = |it: &&Sent| copies(side, it) > copies(1 - side, it);
             sent(side).find(is_lacking).map(|it| it.offer)
         };
         let (gone, come) = (only_on(OLD), only_on(NEW));

@@ -20,7 +20,7 @@ use axum::extract::{Query, State};
 use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
-use control::addresses::{Listening, kept_by_rollback};
+use control::addresses::{Listening, has_left_second, kept_by_rollback};
 use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
@@ -32,12 +32,15 @@ use super::configuration::identity::require_fitting;
 use super::configuration::parsing::{Age, aside, read_aside};
 use super::configuration::preview::MOST_LOSS_PERCENT;
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
+use super::questions::Question;
 use super::{Api, Failure, Reply, View, audit, lock, now};
 use crate::clock::history_entry;
 use crate::handle::STATUS_POLL;
 
 /// Enough for one lost SYN.
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A text that is shorter seldom needs more room than the trial of the disks has taken.
+const DISK_BLOCK_BYTES: u64 = 4096;
 
 impl Api {
     pub(super) fn running(&self, map: &Map) -> Result<Arc<Running>, Failure> {
@@ -86,6 +89,7 @@ impl Api {
         }
         if !matches!(terms, Terms::Rollback { .. }) {
             self.handle.submit(Change::CheckDisks).await??;
+            self.require_room_on_disks(new).await?;
         }
         // A rollback must not wait for a node that does not answer.
         let diff = match self.diff(&old.config, new).await {
@@ -119,14 +123,43 @@ impl Api {
         Ok(outcome)
     }
 
+    /// The history keeps the old text, so the state grows by the new one.
+    async fn require_room_on_disks(&self, new: &Config) -> Result<(), Failure> {
+        let (map, bytes) = (self.view().await?.map, new.text().len() as u64);
+        if bytes < DISK_BLOCK_BYTES {
+            return Ok(());
+        }
+        let poll = self
+            .ask_all::<Option<u64>>(&map, Question::SpareBytes)
+            .await;
+        let is_short = |spare: &Option<u64>| spare.is_some_and(|it| it < bytes);
+        let roomy = poll.answers.iter().filter(|it| !is_short(&it.1)).count();
+        match roomy < poll.answers.len() && 2 * (roomy + poll.silent.len()) <= map.nodes.len() {
+            true => Err(Refusal::CannotSave)?,
+            false => Ok(()),
+        }
+    }
+
     /// What a rollback to `earlier` puts in force, and the nodes whose addresses that keeps.
     async fn keep_addresses(
         &self,
         in_force: &Arc<Config>,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
-        let listening = self.listening(in_force, &earlier).await?;
-        let kept = kept_by_rollback(in_force, &earlier, &listening);
+        let on_second = async |node: &config::Node| {
+            in_force
+                .node(&node.name)
+                .filter(|it| has_left_second(node, it))?;
+            (self.finds(&node.name, node.second_address?).await).then(|| node.name.clone())
+        };
+        let mut calls = Vec::new();
+        for node in &earlier.nodes {
+            calls.push(on_second(node));
+        }
+        let (listening, on_second) =
+            tokio::join!(self.listening(in_force, &earlier), join_all(calls));
+        let on_second = Vec::from_iter(on_second.into_iter().flatten());
+        let kept = kept_by_rollback(in_force, &earlier, &listening?, &on_second);
         let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
         if kept.is_empty() {
             return Ok((earlier, names));
@@ -150,10 +183,7 @@ impl Api {
                 .filter(|it| it.address != node.address)?;
             let address = match map.tenure(NodeId::of(&node.name)) {
                 Some(_) => *lock(&self.handle.listening).get(&node.name)?,
-                None => {
-                    let call = self.handle.dialer.get()?.finds(&node.name, node.address);
-                    (timeout(CALL_TIMEOUT, call).await.ok()?).then_some(node.address)?
-                }
+                None => (self.finds(&node.name, node.address).await).then_some(node.address)?,
             };
             Some((node.name.clone(), address))
         };
@@ -162,6 +192,11 @@ impl Api {
             all.push(find(node));
         }
         Ok(join_all(all).await.into_iter().flatten().collect())
+    }
+
+    async fn finds(&self, name: &str, address: std::net::SocketAddr) -> bool {
+        let call = self.handle.dialer.get().map(|it| it.finds(name, address));
+        timeout(CALL_TIMEOUT, OptionFuture::from(call)).await == Ok(Some(true))
     }
 
     async fn undo(&self, unconfirmed: &Running) -> Reply<Outcome> {

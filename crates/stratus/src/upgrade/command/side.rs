@@ -72,11 +72,23 @@ impl Side {
 
     /// Learns how the cluster is now. Returns a connection to the node that has told.
     async fn look(&mut self) -> Result<Client> {
-        let (client, status) =
+        let (client, mut status) =
             (Client::any_of(&self.tls, &self.addresses).await).map_err(|it| self.blame(it))?;
         handover::require(&status.requires)?;
         if status.cluster.is_empty() {
             return Err(self.blame(handover::refused(crate::upgrade::NO_MEMBER)));
+        }
+        // Release 0.2.0 names no second addresses, but its file does.
+        for node in status
+            .nodes
+            .iter_mut()
+            .filter(|it| it.second_address.is_none())
+        {
+            let known = self.addresses.iter().filter(|it| it.0 == node.name);
+            let mut known = known.map(|it| it.1.to_string());
+            if known.next().as_ref() == Some(&node.address) {
+                node.second_address = known.next();
+            }
         }
         (self.addresses, self.status) = (addresses_of(&status.nodes)?, status);
         Ok(client)
