@@ -1,13 +1,13 @@
-# Bug 1456: a hung node lost events silently
+# Bug 1456: a hung node loses events silently
 
 **Who found it.** A tester of the operator's tools.
 
-**How it showed.** A node's main thread hung and it was killed. Five sessions' ends were missing, with no note.
+**How it showed.** A node's main thread hung, and it was killed 3 s later. Five sessions' ends were missing, with no note.
 
-**The cause.** A silent node was named only while it was in service.
+**The cause.** Nodes that agree compare their events only every 10 s, unless one has news. The hung thread is the one that would tell it.
 
-**The fix.** The leader writes an event when such a node goes out.
+**The fix.** The attempt failed. The leader wrote an event when a node went out that had been asked in vain, but nobody had asked in those 3 s. It needs a pulse of that thread in the heartbeats.
 
-**The test.** The case `hung_node_loses_events_silently.py`.
+**The test.** The case `hung_node_loses_events_silently.py`, which is expected to fail.
 
-**The cost.** None.
+**Wrong guesses.** That the node was known to be silent.

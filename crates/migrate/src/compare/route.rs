@@ -136,6 +136,7 @@ impl Route {
     fn attributes(&self) -> [(&'static str, String); 9] {
         let sorted = |mut items: Vec<String>| {
             items.sort();
+            items.dedup();
             format!("[{}]", items.join(" "))
         };
         let others = self
