@@ -4,12 +4,12 @@
 //! ranges that keep its next filter of route targets waiting.
 
 use ids::LogIndex;
-use smallvec::SmallVec;
 
 use super::{
     holds::{Owed, View},
     pull::{Backlog, Lane, Past, Pull},
     source::Scope,
+    steps::Work,
 };
 use crate::{Span, limits::CHUNK_BYTES};
 
@@ -90,18 +90,21 @@ impl Pull<'_> {
             let has_ranges =
                 ranges.len() < self.limits.most_ranges / 2 || ranges.within(span).count() > 2;
             let views = ranges.within(span).map(|it| it.1);
-            let mut unsent = SmallVec::from_iter(views.filter(|&it| is_unsent(it)));
+            let mut unsent = Vec::from_iter(views.filter(|&it| is_unsent(it)));
             if !has_ranges || unsent.is_empty() {
                 continue;
             }
-            if !self.steps.has_work_to_spare() || !self.has_room() {
-                return;
-            }
             let had_bytes = self.tally.sent_bytes;
             unsent.dedup();
-            self.advance_each(lane, unsent, span);
+            for view in unsent {
+                if !self.has_room() || !self.steps.may_spend(Work::Bulk) {
+                    return;
+                }
+                let past = self.past(lane, view);
+                self.advance_as(Work::Bulk, lane, &past, span);
+            }
             // The rest joins its ranges. That comes last, or churn there could keep the table from ending.
-            if self.has_room() {
+            if self.has_room() && self.steps.has_work_to_spare() {
                 self.advance_all(lane, span);
             }
             self.leave_room_for_a_like_step(had_bytes);

@@ -105,7 +105,8 @@ impl Tally {
 
 impl Pull<'_> {
     pub(super) fn run<'l>(&mut self, lanes: impl Iterator<Item = Lane<'l>>) {
-        let mut backlogs = Vec::new();
+        let (mut backlogs, others_bytes) =
+            (Vec::new(), self.steps.spent_bytes[Work::Urgent as usize]);
         for mut lane in lanes {
             if lane.rules.group.sends_nothing() && lane.holds.ranges == Ranges::default() {
                 lane.holds.ranges.set(Span::ALL, lane.now);
@@ -136,7 +137,12 @@ impl Pull<'_> {
                 .iter()
                 .any(|it| it.lane.holds.owed != Owed::Nothing)
         {
+            // This yields to the work for other sessions. That for its own small changes could recur in every pull.
+            let spent_bytes = &mut self.steps.spent_bytes[Work::Urgent as usize];
+            let own_bytes =
+                std::mem::replace(spent_bytes, others_bytes).saturating_sub(others_bytes);
             self.overtake_tables(&mut backlogs);
+            self.steps.spent_bytes[Work::Urgent as usize] += own_bytes;
         }
         // Whatever small changes have taken, the backlog gets its room.
         (self.tally.sent_bytes, self.tally.pinned_bytes) = (0, 0);
@@ -266,12 +272,7 @@ impl Pull<'_> {
         }
     }
 
-    pub(super) fn advance_each(
-        &mut self,
-        lane: &mut Lane<'_>,
-        views: SmallVec<[View; 2]>,
-        span: Span,
-    ) {
+    fn advance_each(&mut self, lane: &mut Lane<'_>, views: SmallVec<[View; 2]>, span: Span) {
         let had_bytes = self.tally.sent_bytes;
         for view in views {
             let past = self.past(lane, view);
@@ -283,8 +284,18 @@ impl Pull<'_> {
     }
 
     /// The same for one view.
-    pub(super) fn advance(&mut self, lane: &mut Lane<'_>, past: &Past, mut span: Span) {
-        while let Some(end) = self.step(lane, past, span, Work::Urgent)
+    pub(super) fn advance(&mut self, lane: &mut Lane<'_>, past: &Past, span: Span) {
+        self.advance_as(Work::Urgent, lane, past, span);
+    }
+
+    pub(super) fn advance_as(
+        &mut self,
+        work: Work,
+        lane: &mut Lane<'_>,
+        past: &Past,
+        mut span: Span,
+    ) {
+        while let Some(end) = self.step(lane, past, span, work)
             && end < span.end
             && self.has_room()
         {

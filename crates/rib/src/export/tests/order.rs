@@ -375,3 +375,24 @@ fn a_scattered_burst_overtakes_a_slow_first_table() {
 fn a_scattered_burst_overtakes_a_slow_refresh() {
     assert!(burst_overtakes(20, true), "bug 1222");
 }
+
+/// Bug 1412. The small changes take most of the work that a step of the exporter has for such.
+#[test]
+fn costly_small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_table() {
+    let (mut bench, mut peer) = (Bench::loaded(4), Peer::new(1).with_vpn());
+    bench.decide(table(0..4000, 0).map(|(name, path)| (names::vpn(1, name), path)));
+    (0..6).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    let mut sent = announced(&peer.take());
+    sent.retain(|&it| (0..4).all(|n| it != prefix(n)));
+    bench.withdraw(sent.clone());
+    for turn in 1..20 {
+        bench.tidy(&[&peer]);
+        let mut long = path(SOURCE, 0, turn);
+        long.attrs.communities = (0..500).collect();
+        bench.decide([(prefix(0), long)]);
+        bench.confirm();
+        bench.pull(&mut peer, ONE_STEP);
+    }
+    assert_eq!(withdrawn(&peer.take()).len(), sent.len());
+    assert!(!peer.holds.has_first_table());
+}
