@@ -137,6 +137,12 @@ impl Family {
         matches!(self.spec().safi, 133 | 134)
     }
 
+    /// Whether each route is sent in an UPDATE of its own. GoBGP 3.10 takes all that follows an SR policy for its endpoint.
+    #[inline]
+    pub fn is_sent_singly(self) -> bool {
+        matches!(self, Family::Ipv4SrPolicy | Family::Ipv6SrPolicy)
+    }
+
     /// Whether a peer with RT-constrain is sent only the routes whose targets it has asked for: those of any kind of VPN.
     #[inline]
     pub fn is_constrained(self) -> bool {

@@ -184,6 +184,8 @@ enum Action {
 struct Packer {
     dialect: Dialect,
     add_path: bool,
+    /// In one message.
+    most_routes: usize,
     action: Action,
 }
 
@@ -192,6 +194,11 @@ impl Packer {
         Packer {
             dialect: *dialect,
             add_path: dialect.add_path_out.contains(family),
+            most_routes: if family.is_sent_singly() {
+                1
+            } else {
+                usize::MAX
+            },
             action,
         }
     }
@@ -219,7 +226,7 @@ impl Packer {
             let (mut count, mut len) = (0, 0);
             let first = len_of(&nlri[0]);
             let limit = self.dialect.fill_limit(overhead(first) + first);
-            for route in nlri {
+            for route in nlri.iter().take(self.most_routes) {
                 let longer = len + len_of(route);
                 if overhead(longer) + longer > limit {
                     break;

@@ -318,6 +318,23 @@ fn bug_524_a_vpls_withdrawal_repeats_its_label_block() {
 }
 
 #[test]
+fn bug_1496_each_sr_policy_has_an_update_of_its_own() {
+    let nlri = [1, 2].map(|color| format!("60 00000001 0000000{color} c0000201"));
+    let both = said(&reach(Ipv4SrPolicy, &nlri.concat())).unwrap();
+    let each = nlri
+        .each_ref()
+        .map(|it| passed_on(&said(&reach(Ipv4SrPolicy, it)).unwrap()));
+    assert_eq!(passed_on(&both), each.concat());
+    let routes = [1, 2].map(|color| {
+        let name = format!("ipv4-sr-policy:distinguisher=1,color={color},endpoint=192.0.2.1");
+        Route::<Opaque>::named(name.parse::<Key>().unwrap().of::<Opaque>().unwrap(), 0)
+    });
+    let mut sent = Vec::new();
+    Route::withdraw(&mut sent, &routes, &PE);
+    assert_eq!(sent, nlri.map(|it| unreach(Ipv4SrPolicy, &it)).concat());
+}
+
+#[test]
 fn a_routers_mac_is_an_overlay_index() {
     let nlri = typed(
         5,

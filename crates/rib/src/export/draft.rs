@@ -227,7 +227,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
     pub(super) fn append(&mut self, number: u32, route: Route<F>) {
         let line = self.lines.len() as u32;
         let (list, len) = (&mut self.lists[number as usize], len_with_id(&route));
-        if usize::from(list.room_left) < len {
+        if usize::from(list.room_left) < len || self.family.is_sent_singly() {
             let overhead = self.dialect.max_message - usize::from(list.room);
             self.bytes += overhead;
             list.room_left = (self.dialect.fill_limit(overhead + len) - overhead) as u16;
