@@ -223,6 +223,11 @@ impl Deferral {
         if restart.is_running() {
             sources.note_growth(&mut self.outages);
             if restart.is_partial {
+                let is_receiving =
+                    (self.wait.as_ref()).is_none_or(|it| it.stage == Stage::Receiving);
+                if is_receiving && restart.stage < RestartStage::AwaitingRestartingPeers {
+                    sources.note_first_vote(&mut self.outages);
+                }
                 sources.excuse(&mut self.outages);
             }
             if !has_answered {

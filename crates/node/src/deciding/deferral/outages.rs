@@ -27,6 +27,8 @@ pub(crate) struct Outages {
     pub(super) cut_off: BTreeSet<IpAddr>,
     /// Those of them whose End-of-RIB waits no longer.
     excused: BTreeSet<IpAddr>,
+    /// The sources whose whole tables this node's first vote in the partial restart covers.
+    pub(super) voted_on: BTreeSet<IpAddr>,
     has_changed: bool,
     /// That of any peer, and the version of the configuration that it is from.
     longest_hold_time: Option<(Duration, u64)>,
@@ -123,7 +125,7 @@ impl Outages {
     /// A node that is out of service misses the returns, and is told again by the others.
     pub(super) fn clear(&mut self) {
         self.has_changed |= !std::mem::take(&mut self.all).is_empty();
-        self.excused.clear();
+        (self.excused, self.voted_on) = Default::default();
     }
 
     /// Those from which some peer has returned.

@@ -95,6 +95,12 @@ impl Sources<'_> {
         }
     }
 
+    /// Call it until this node begins to decide for its first vote.
+    pub(super) fn note_first_vote(self, outages: &mut Outages) {
+        let is_whole = |&it: &IpAddr| self.table(it) == Some(Table::Whole);
+        outages.voted_on = outages.awaited().copied().filter(is_whole).collect();
+    }
+
     /// A partial restart has ended.
     pub(super) fn release(self, outages: &mut Outages) {
         outages.release(|outage| {
@@ -112,6 +118,11 @@ impl Sources<'_> {
         let (mut due, mut waiting) = (BTreeSet::new(), BTreeSet::new());
         for outage in outages.with_returns() {
             let idle = self.least_idle(outage, Table::Paused);
+            // A table that has ended since may not have been decided on. The second vote covers it.
+            let is_decided = has_voted
+                && (outage.sources.iter()).all(|it| {
+                    self.table(*it) != Some(Table::Whole) || outages.voted_on.contains(it)
+                });
             let will_end = outage.sources.iter().any(|&it| {
                 self.may_be_sending(it)
                     && (self.report(it)).is_none_or(|slot| slot.unfinished.contains_key(&it))
@@ -126,7 +137,7 @@ impl Sources<'_> {
                             && !is_within(self.longest_idle(), waited, Table::Paused)
                     }
                     false => {
-                        has_voted && (is_restarting || self.table(peer) == Some(Table::Paused))
+                        is_decided && (is_restarting || self.table(peer) == Some(Table::Paused))
                     }
                 };
                 if is_due { &mut due } else { &mut waiting }.insert(peer);

@@ -431,6 +431,20 @@ fn each_restarting_peer_waits_from_its_own_return() {
     assert!(node.withholds_after(19, CLIENT) && !node.withholds_after(2, CLIENT));
 }
 
+/// Bug 1510.
+#[test]
+fn a_table_that_ends_after_the_first_vote_lets_no_peer_go_before_the_second() {
+    let first = [10, 0, 0, 9].into();
+    let mut node = Node::after_outage_of(&[PEER, CLIENT, first]);
+    node.connect(first, None);
+    assert!(node.is_restarting_after(21));
+    node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+    node.connect(PEER, Some(Table::Whole));
+    // Its answer does not reach the log.
+    (node.deferral).tick(&node.view, (&node.decider, &node.table), node.now);
+    assert!(node.withholds_after(0, CLIENT) && !node.withholds_after(2, CLIENT));
+}
+
 /// Bugs 1347 and 1401.
 #[test]
 fn a_restarting_peer_waits_long_only_for_a_table_that_ends_with_end_of_rib() {
