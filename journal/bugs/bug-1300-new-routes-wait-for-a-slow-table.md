@@ -6,7 +6,7 @@
 
 **Cause.** The table remembered no places of a burst of over 512 changes ([bug 902](bug-902-changes-wait-for-a-slow-table.md)). In the unsent part, nothing else tells a new route from an old one.
 
-**Fix.** A burst of up to 8,192 changes is remembered by its homes for a minute, and those go first in the rest of a slow first table or refresh (`loc_rib/recent.rs`, `export/overtaking.rs`).
+**Fix.** A burst of up to 8,192 changes is remembered by its homes, and those go first in the rest of a slow first table or refresh (`loc_rib/recent.rs`, `export/overtaking.rs`).
 A home counts only if an eighth of its routes have changed, or the table itself would overtake single changes. Bursts take no more than half of a peer's ranges.
 
 **Cost.** 3 KiB for each table, and one look at the rows of the pages that a burst has changed. A slow peer shares those steps with no other. That was not timed.

@@ -49,7 +49,9 @@ pub(crate) const BUDGET_PER_ROUTE: usize = sized(80, EXPORT_BYTES);
 pub(crate) const CALM_CHANGES: usize = sized(2048, 12);
 /// The places of so many are remembered for peers that ask less often, unless more came in that half second.
 pub(crate) const TRICKLE_CHANGES: usize = sized(512, 8);
-/// A larger burst is remembered by its homes, if they are no more than this. They take half of a peer's ranges.
+/// So many at once are a burst.
+pub(crate) const LEAST_BURST_CHANGES: usize = sized(32, 6);
+/// A burst is remembered by its homes, if they are no more than this. They take half of a peer's ranges.
 pub(crate) const BURST_HOMES: usize = MOST_RANGES / 4;
 /// So many spans are remembered to which routes have returned from another home.
 pub(crate) const RETURNED_SPANS: usize = sized(4096, 32);

@@ -77,13 +77,13 @@ impl Pull<'_> {
     }
 
     /// Sends the homes of the latest bursts that a slow first table or refresh has yet to reach, the newest first.
-    /// A small table's own load is such a burst too. So they take the backlog's room, and none from small changes.
+    /// They take the backlog's room, and none from small changes. Those from before the session are no news.
     pub(super) fn begin_with_bursts(&mut self, lane: &mut Lane<'_>) {
         let bursts = &lane.source.recent().bursts;
         if bursts.is_empty() || !self.is_calm(lane) {
             return;
         }
-        for burst in (bursts.chunk_by(|a, b| a.noted_at == b.noted_at).rev()).flatten() {
+        for burst in (bursts.chunk_by(|a, b| a.until == b.until).rev()).flatten() {
             let (ranges, span) = (&lane.holds.ranges, burst.home.span());
             let is_unsent = |it: View| (it.is_empty() || it.is_stale) && it.index < burst.index;
             // Single changes keep half of the ranges. Those that they have taken inside a home are joined again.
@@ -91,7 +91,7 @@ impl Pull<'_> {
                 ranges.len() < self.limits.most_ranges / 2 || ranges.within(span).count() > 2;
             let views = ranges.within(span).map(|it| it.1);
             let mut unsent = Vec::from_iter(views.filter(|&it| is_unsent(it)));
-            if !has_ranges || unsent.is_empty() {
+            if burst.index <= self.served_since || !has_ranges || unsent.is_empty() {
                 continue;
             }
             let had_bytes = self.tally.sent_bytes;

@@ -72,6 +72,8 @@ pub(super) struct Pull<'a> {
     pub(super) limits: Limits,
     pub(super) former: &'a ExportRules,
     pub(super) peer: Recipient<'a>,
+    /// The index at which this node began to serve it.
+    pub(super) served_since: LogIndex,
     /// Its `oldest` is no lower than the floor.
     pub(super) pace: Pace,
     pub(super) out: &'a mut Vec<Slice>,

@@ -10,14 +10,15 @@ use ids::LogIndex;
 use super::table::Table;
 use crate::{
     family::TableFormat,
-    limits::{BURST_HOMES, CALM_CHANGES, NEAR_CHANGES, RETURNED_SPANS, TRICKLE_CHANGES},
+    limits::{
+        BURST_HOMES, CALM_CHANGES, LEAST_BURST_CHANGES, NEAR_CHANGES, RETURNED_SPANS,
+        TRICKLE_CHANGES,
+    },
     position::{Home, Span},
 };
 
 /// A burst's home is remembered if at least one in so many of its routes has changed.
 const ROWS_PER_CHANGE: usize = 8;
-/// It is forgotten after so many calls of `keep`, which is a minute. Later tables need not be split for it.
-const BURST_KEEPS: u64 = 300;
 
 /// By rising index.
 pub(crate) type Places = VecDeque<(LogIndex, Span)>;
@@ -30,7 +31,6 @@ pub(crate) struct Recent {
     complete_from: LogIndex,
     /// The homes in which the latest bursts lay, the oldest first.
     pub(crate) bursts: ArrayVec<Burst, BURST_HOMES>,
-    keeps: u64,
     /// The new positions of the latest routes that returned under another home.
     pub(crate) returned: Places,
     /// Those of this index were too many to overtake anything.
@@ -43,7 +43,7 @@ pub(crate) struct Burst {
     /// That of its last change there.
     pub(crate) index: LogIndex,
     /// Equal for the homes of one burst.
-    pub(crate) noted_at: u64,
+    pub(crate) until: LogIndex,
 }
 
 impl Recent {
@@ -98,19 +98,18 @@ impl<F: TableFormat> Table<F> {
 
     /// Notes the changes up to an index, before the undo logs may forget them.
     pub(super) fn note_trickle(&mut self, until: LogIndex) {
-        let Recent { bursts, keeps, .. } = &mut self.recent;
-        *keeps += 1;
-        bursts.retain(|it| it.noted_at + BURST_KEEPS > *keeps);
         let after = self.whole_from();
         let counts = self.changes_since(after).zip(self.changes_since(until));
         match counts.map_or(0, |(all, later)| all - later) {
             0 => return,
             count if count > TRICKLE_CHANGES => {
                 if count <= NEAR_CHANGES {
-                    self.note_burst(after, until);
+                    self.note_burst((after, until), 1);
                 }
                 return self.recent.complete_from = until;
             }
+            // Each place costs a peer a step, and so many take it several offers.
+            count if count >= LEAST_BURST_CHANGES => self.note_burst((after, until), 2),
             _ => {}
         }
         let mut places = Vec::new();
@@ -131,7 +130,7 @@ impl<F: TableFormat> Table<F> {
     }
 
     /// Notes the homes of a burst, unless it is scattered over so many that each would split a peer's range in vain.
-    fn note_burst(&mut self, after: LogIndex, until: LogIndex) {
+    fn note_burst(&mut self, (after, until): (LogIndex, LogIndex), least_changes: usize) {
         let changed = || self.pages(Span::ALL).filter(|it| it.changed > after);
         // In order, each with its last change, and how many more rows it may have.
         let mut homes = ArrayVec::<(Home, LogIndex, isize), BURST_HOMES>::new();
@@ -147,18 +146,21 @@ impl<F: TableFormat> Table<F> {
                 (*index, *rows) = (entry.index.max(*index), *rows + ROWS_PER_CHANGE as isize);
             }
         }
-        for run in changed().flat_map(|it| it.rows.chunk_by(|a, b| a.home == b.home)) {
+        homes.retain(|it| it.2 >= (least_changes * ROWS_PER_CHANGE) as isize);
+        let spans = ArrayVec::<_, BURST_HOMES>::from_iter(homes.iter().map(|it| it.0.span()));
+        let pages = changed().filter(|page| spans.iter().any(|it| it.within(page.span).is_some()));
+        for run in pages.flat_map(|it| it.rows.chunk_by(|a, b| a.home == b.home)) {
             if let Ok(at) = homes.binary_search_by_key(&run[0].home, |it| it.0) {
                 homes[at].2 -= run.len() as isize;
             }
         }
         homes.retain(|it| it.2 >= 0);
-        let Recent { bursts, keeps, .. } = &mut self.recent;
+        let bursts = &mut self.recent.bursts;
         bursts.drain(..homes.len().saturating_sub(bursts.remaining_capacity()));
-        bursts.extend(homes.into_iter().map(|(home, index, _)| Burst {
-            home,
-            index,
-            noted_at: *keeps,
-        }));
+        bursts.extend(
+            homes
+                .into_iter()
+                .map(|(home, index, _)| Burst { home, index, until }),
+        );
     }
 }

@@ -163,7 +163,8 @@ impl<F: TableFormat> Table<F> {
     }
 
     /// For any other new route: the home of a displaced sibling with the same targets, and of one with the same
-    /// lowest. Of several it is the `preferred` one, or else that with most routes.
+    /// lowest. Of several it is the `preferred` one, or else that with most routes. But routes in several homes
+    /// that share only their lowest target are most likely of several VPNs, and are not followed (bug 1362).
     pub(crate) fn displaced_siblings(
         &self,
         key: &F::Key,
@@ -173,10 +174,11 @@ impl<F: TableFormat> Table<F> {
         let parts = &self.siblings.0;
         let traits = (!parts.is_empty()).then(|| Traits::of::<F>(key, decision));
         let mut names = traits.iter().flatten().flat_map(|it| it.names::<F>(key));
-        std::array::from_fn(|_| {
+        std::array::from_fn(|n| {
             let (part, name) = names.next()?;
             let rank = |it: &&Entry| (Some(it.home) == preferred, it.routes, it.home);
-            Some(named(&parts[part], name).max_by_key(rank)?.home)
+            let home = named(&parts[part], name).max_by_key(rank)?.home;
+            (n == 0 || named(&parts[part], name).all(|it| it.home == home)).then_some(home)
         })
     }
 

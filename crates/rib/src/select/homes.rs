@@ -27,7 +27,7 @@ pub(super) fn place<F: TableFormat>(batch: &mut PartWriter<F>, table: &Table<F>,
         let usual = Home::of(F::family(key), decision);
         let [with_all_targets, with_lowest] = table.displaced_siblings(key, decision, former);
         with_all_targets.or_else(|| {
-            let other = former.or(with_lowest).filter(|&it| it != usual)?;
+            let other = with_lowest.or(former).filter(|&it| it != usual)?;
             (!table.has_sibling_in(usual, key, &mut searched)).then_some(other)
         })
     });

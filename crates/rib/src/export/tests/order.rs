@@ -348,9 +348,13 @@ fn burst_overtakes(origins: u32, is_refresh: bool) -> bool {
     }
     (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
     bench.tidy(&[&peer]);
+    let pace = Pace {
+        oldest: bench.table.changed(),
+        ..ONE_STEP
+    };
     bench.decide((4000..4020).map(|n| (prefix(n), path(SOURCE, 5000 + n % origins, 1))));
     bench.tidy(&[&peer]);
-    (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, pace));
     let has_all = (4000..4020).all(|n| peer.med(prefix(n)) == Some(1));
     bench.drain(&mut peer);
     has_all
@@ -395,4 +399,19 @@ fn costly_small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_ta
     }
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
     assert!(!peer.holds.has_first_table());
+}
+
+/// Bug 1514.
+#[test]
+fn a_burst_from_before_a_session_takes_none_of_its_ranges() {
+    let (mut bench, mut peer) = (Bench::loaded(4000), Peer::new(1));
+    bench.tidy(&[]);
+    bench.decide((4000..4020).map(|n| (prefix(n), path(SOURCE, 5000 + n % 5, 1))));
+    bench.tidy(&[]);
+    let pace = Pace {
+        oldest: bench.table.changed(),
+        ..ONE_STEP
+    };
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, pace));
+    assert_eq!(peer.holds.pins().count(), 1);
 }

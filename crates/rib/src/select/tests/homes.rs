@@ -155,3 +155,34 @@ fn a_vpn_prefix_returns_to_its_former_place_only_if_it_has_no_sibling() {
     let sibling = announce(&mut owner, 2, &vpn_route(2), &[1000]);
     assert_eq!(announce(&mut owner, 1, &vpn_route(1), &[1000]), sibling);
 }
+
+/// Bug 1511.
+#[test]
+fn a_sibling_with_the_same_lowest_target_comes_before_a_former_place() {
+    let mut owner = Owner::new();
+    announce(&mut owner, 2, &vpn_route(2), &[1000, 9002]);
+    withdraw(&mut owner, 2);
+    announce(&mut owner, 1, &vpn_route(1), &[5000, 9001]);
+    let old = announce(&mut owner, 1, &vpn_route(1), &[1000, 9001]);
+    assert_eq!(announce(&mut owner, 2, &vpn_route(2), &[1000, 9002]), old);
+}
+
+#[test]
+fn a_lower_target_that_all_vpns_have_been_given_leads_no_route_to_another_vpn() {
+    let mut owner = Owner::new();
+    let places =
+        [1, 2, 3].map(|vpn| announce(&mut owner, vpn, &vpn_route(vpn), &[1000 + u64::from(vpn)]));
+    for vpn in [1, 2, 3] {
+        announce(
+            &mut owner,
+            vpn,
+            &vpn_route(vpn),
+            &[1, 1000 + u64::from(vpn)],
+        );
+    }
+    withdraw(&mut owner, 1);
+    assert_eq!(
+        announce(&mut owner, 1, &vpn_route(1), &[1, 1001]),
+        places[0]
+    );
+}
