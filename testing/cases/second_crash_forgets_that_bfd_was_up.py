@@ -8,9 +8,11 @@ Promises: H11, H15 (with the C bit its routes are withdrawn, "even if it was alr
 default 10 s late".
 Cause (read): `Session::run_bfd` (sessions/session/liveness.rs) drops `former_bfd` with no verdict once the connection is gone.
 
+FAILOVER=1: 4 s later the session's node crashes. `former_bfd` is not journalled, so the deadline is lost (bug 1515).
 CONTROL=1: the router dies a second later.
 """
 
+import os
 import time
 
 from common import config, run, wait_for
@@ -26,6 +28,7 @@ def check(lab):
     source.load(keys(100))
     source.end_of_rib(V4)
     assert until(lambda: bfd.state == UP and len(client.table) == 100, 20) and settle(lab)
+    owner = lab.ask("show", "peer", SOURCE)["owner"][1:]
     time.sleep(1)
     source.hang_up(True)
     time.sleep(2)
@@ -36,6 +39,9 @@ def check(lab):
     assert bfd.state == UP and not bfd.downs
     bfd.answers = False
     source.hang_up(True)
+    if os.environ.get("FAILOVER"):
+        time.sleep(4)
+        lab.fault("crash", owner)
     is_gone = until(lambda: not client.table, 35)
     assert not client.ended
     return ["35 s after its BFD fell silent, the client still has the dead router's routes"] * (not is_gone)
