@@ -1,4 +1,4 @@
-# Bug 1491: `compare` was blind to an EVPN gateway
+# Bug 1491: `compare` is blind to an EVPN gateway
 
 **Who found it.** A tester of clients and migration.
 
@@ -6,8 +6,8 @@
 
 **The cause.** Of what an NLRI has beside its key, only labels are compared.
 
-**The fix.** The report names the rest as not compared.
+**The fix.** The report names the rest as not compared. A second reader found that no fix, as the command still passes: the API's routes lack those fields.
 
-**The test.** The case `compare_is_blind_to_an_evpn_gateway.py`.
+**The test.** The case `compare_is_blind_to_an_evpn_gateway.py`, which is expected to fail.
 
 **The cost.** None. Those fields are still not compared.

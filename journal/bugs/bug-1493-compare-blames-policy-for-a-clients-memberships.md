@@ -6,8 +6,8 @@
 
 **The cause.** The session of `compare` is sent all routes.
 
-**The fix.** If the client has memberships, VPN routes that only the other sends are named as not compared.
+**The fix.** Routes that the client has not asked for are named as not compared. The first fix skipped too many, which was bug 1521.
 
 **The test.** The case `compare_blames_policy_for_a_clients_memberships.py`.
 
-**The cost.** Those routes need a comparison without `--to`.
+**The cost.** One request for each such route.

@@ -23,7 +23,7 @@ def check(lab):
         theirs, ours = (it[1].held(EVPN)[0].hex() for it in (old, new))
         done = compare(lab, "--with", OLD, "--source", WATCHER, "--to", B, "--patience", "3s")
         assert "The two agree on" in done.stdout, done.stderr
-        is_blind = theirs != ours and not done.returncode and "gateway" not in done.stdout
+        is_blind = theirs != ours and not done.returncode
         return [f"FRR sends {theirs}, Stratus sends {ours}, and `compare` says: {done.stdout.splitlines()[0]}"] * is_blind
 
 

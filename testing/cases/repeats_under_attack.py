@@ -16,5 +16,6 @@ for _ in range(3):
         print("FAIL:", repeats[0].split("P1: ")[1])
         sys.exit(1)
     # The audit's other findings are bug 497.
-    if run.returncode and " FAILED " not in run.stdout:
+    is_broken = any(it in run.stdout for it in ("panicked", "did not come up", "taking too long"))
+    if run.returncode and (is_broken or " FAILED " not in run.stdout):
         sys.exit(2)

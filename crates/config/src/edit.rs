@@ -114,6 +114,8 @@ impl Config {
                 }
                 if new.gateways != old.gateways && keeps_gateways {
                     set_gateways(entry, new);
+                }
+                if keeps_gateways {
                     let pinned = present.steering.gateway_macs.iter();
                     pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
                 }

@@ -179,10 +179,8 @@ fn is_among_passwords(above: &str) -> bool {
 fn may_end_a_password(above: &str, line: &str) -> bool {
     let last = above.trim_end().lines().last().unwrap_or_default();
     let stands_alone = line.contains('=') || line.starts_with('[');
-    let is_in_quotes = ['"', '\'']
-        .iter()
-        .any(|&it| last.matches(it).count() % 2 == 1);
-    last.contains("password") && (last.ends_with('=') || is_in_quotes || !stands_alone)
+    let is_cut = last.parse::<toml::Table>().is_err();
+    last.contains("password") && (last.ends_with('=') || is_cut || !stands_alone)
 }
 
 impl std::fmt::Display for Error {
@@ -219,6 +217,7 @@ fn no_excerpt_shows_a_value_whose_key_is_on_an_earlier_line() {
         "password =\n'hunter2'",
         "password = 'c2Vj\nhunter2=='",
         "password = 'c2Vj\n[hunter2'",
+        "password = c2Vj\nhunter2==",
         "'assword = \"hunter2\"",
         "password = [\n'hunter1',\n'hunter2'",
         "passwords = [\n{ id = 1 },\n\n['hunter2']]",

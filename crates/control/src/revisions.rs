@@ -294,20 +294,24 @@ impl Running {
                 node.name
             )));
         }
+        // Other zones give nodes other shares of the work, for which they may lack the memory.
+        let is_due = match asked.source {
+            Source::Version(to) if self.awaits_confirmation() => {
+                self.earlier(to)?.0 == self.earlier(None)?.0
+            }
+            _ => false,
+        };
+        let needs_room = !asked.force && !is_due && zones(new) != zones(&self.config);
+        if needs_room {
+            self.require_confirmed()?;
+        }
         let terms = match asked.confirm_within_s {
             Some(_) if membership(new) != membership(&self.config) => {
                 return Err(Refused::Conflict(CANNOT_PROMISE.into()));
             }
-            // Other zones give nodes other shares of the work, for which they may lack the memory.
-            None if !from_file
-                && (asked.force
-                    || self.awaits_confirmation()
-                    || zones(new) == zones(&self.config)) =>
-            {
-                Terms::Rollback {
-                    has_timed_out: false,
-                }
-            }
+            None if !from_file && !needs_room => Terms::Rollback {
+                has_timed_out: false,
+            },
             confirm_within_s => Terms::Usual {
                 confirm_within_s,
                 is_rollback: !from_file,

@@ -69,9 +69,9 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     // Before a source is read, as a running node may still change its own.
     let disk = DataDir::open(&order.data_dir)?;
-    let (mut first, readdressed) = match &order.from {
+    let (mut first, readdressed, source_cluster) = match &order.from {
         Some(source) => successor(order, source, id, &text)?,
-        None => (from_file()?, Vec::new()),
+        None => (from_file()?, Vec::new(), None),
     };
     let nodes = Vec::from_iter(first.settings().nodes.iter().map(|it| it.name.clone()));
     ensure!(
@@ -116,6 +116,12 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
             order.data_dir.display()
         )
     };
+    if old
+        .as_ref()
+        .is_some_and(|it| it.cluster() != source_cluster)
+    {
+        disk.forget_what_was_learned();
+    }
     disk.save_record(&first).with_context(failure)?;
     let kept = disk.newly_kept.take();
     Ok(Created {
@@ -129,13 +135,13 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
     })
 }
 
-/// The new cluster's first record, and the nodes whose addresses it takes from the `file`.
+/// The new cluster's first record, the nodes whose addresses it takes from the `file`, and the source's cluster.
 fn successor(
     order: &Order,
     source: &Path,
     id: ClusterId,
     file: &str,
-) -> anyhow::Result<(DiskFile, Vec<String>)> {
+) -> anyhow::Result<(DiskFile, Vec<String>, Option<ClusterId>)> {
     let read = || anyhow::Ok(DiskFile::decode(&fs::read(source)?)?);
     let old = read().with_context(|| format!("cannot read {}", source.display()))?;
     // Nodes that were added since the source was saved would never be asked what they have.
@@ -226,7 +232,11 @@ fn successor(
         Vec::from_iter(staying.iter().map(|it| &*it.name)).join(",")
     );
     let first = old.successor(id, begin_history(settings, rand::random()), version);
-    Ok((first, moved.into_iter().map(|it| it.name).collect()))
+    Ok((
+        first,
+        moved.into_iter().map(|it| it.name).collect(),
+        old.cluster(),
+    ))
 }
 
 /// A cluster announces its ingress addresses several times a second. Only a user who may run a node can

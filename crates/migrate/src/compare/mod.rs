@@ -13,7 +13,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bgp::{Family, Key};
+use bgp::Key;
 
 pub use cause::{Candidate, Finding};
 pub use mrt::{MrtReader, read_dump};
@@ -26,9 +26,7 @@ pub use session::{Client, Session};
 pub struct Table {
     paths: BTreeMap<Key, Vec<Stored>>,
     /// The routes that it sends and our decoder refuses, with the reason.
-    refused: BTreeMap<Key, String>,
-    /// The client has RT-constrain, and our session has not.
-    is_client_constrained: bool,
+    refused: BTreeMap<(Key, u32), String>,
     /// Those of the session, or those of which the dump has routes.
     families: bgp::Families,
     /// If it is from a dump: whether that has any extended community. FRR leaves them out.
@@ -46,7 +44,6 @@ impl Table {
         let Ok(key) = route.prefix.parse::<Key>() else {
             return;
         };
-        self.is_client_constrained |= key.family() == Family::RtConstrain;
         for path in self.paths.get_mut(&key).into_iter().flatten() {
             path.may_be_clients |= Route::of(&key, path).is_some_and(|it| route.came_like(&it));
         }
@@ -116,7 +113,7 @@ impl Comparison {
             self.compare(key, Vec::new(), &theirs);
         }
         let mut first = BTreeMap::new();
-        for (key, why) in &self.theirs.refused {
+        for ((key, _), why) in &self.theirs.refused {
             first.entry(why).or_insert(key);
         }
         let each = first.iter().map(|(why, key)| {
@@ -139,8 +136,6 @@ impl Comparison {
                 let source = self.theirs.dump.map_or("session", |_| "dump");
                 let what = format!("the family {}, which the {source} lacks", key.family());
                 self.found.not_compared.insert(what);
-                self.theirs.is_client_constrained |=
-                    self.theirs.dump.is_none() && key.family() == Family::RtConstrain;
                 self.found.dump_lacks_a_family = self.theirs.dump.is_some();
             }
             None => {}
@@ -148,11 +143,6 @@ impl Comparison {
     }
 
     fn compare(&mut self, key: Key, mut ours: Vec<Route>, theirs: &[Stored]) {
-        if ours.is_empty() && self.theirs.is_client_constrained && key.family().is_constrained() {
-            let what = "VPN routes that only the other sends, as this client may not have asked for them; compare those without --to";
-            self.found.not_compared.insert(what.to_owned());
-            return;
-        }
         self.found.prefixes += 1;
         if ["evpn", "vpls"].contains(&&*key.family().to_string()) {
             let what = "the ESI and the gateway of EVPN routes, and the label blocks of VPLS routes, unless they are in the key";

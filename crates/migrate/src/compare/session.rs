@@ -199,7 +199,7 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
         .map(|(attrs, routes)| (Some(Arc::<[u8]>::from(attrs)), routes));
     for (attrs, routes) in withdrawn.chain(announced) {
         for (path_id, key, labels) in each(routes) {
-            table.refused.remove(&key);
+            table.refused.remove(&(key.clone(), path_id));
             let paths = table.paths.entry(key.clone()).or_default();
             // A withdrawal that has labels is only of the route with those.
             let is_meant = |it: &Stored| attrs.is_some() || it.labels.starts_with(&labels);
@@ -216,9 +216,9 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
             }
         }
     }
-    for (_, key, _) in update.treated_as_withdrawn().flat_map(each) {
+    for (path_id, key, _) in update.treated_as_withdrawn().flat_map(each) {
         let faults = Vec::from_iter(update.faults.iter().map(ToString::to_string));
-        table.refused.insert(key, faults.join("; "));
+        table.refused.insert((key, path_id), faults.join("; "));
     }
 }
 

@@ -129,6 +129,24 @@ impl Condition {
         Condition::any(permitted)
     }
 
+    /// Whether it holds for the routes of a family, if that alone decides.
+    pub(super) fn in_family(&self, family: &str) -> Option<bool> {
+        let unless = |decisive: bool, parts: &[Condition]| {
+            let each = Vec::from_iter(parts.iter().map(|it| it.in_family(family)));
+            match each.contains(&Some(decisive)) {
+                true => Some(decisive),
+                false => (!each.contains(&None)).then_some(!decisive),
+            }
+        };
+        match self {
+            Condition::Key("family", list) => Some(list.as_array()?.contains(&family.into())),
+            Condition::Key(..) => None,
+            Condition::Not(inner) => inner.in_family(family).map(|it| !it),
+            Condition::All(parts) => unless(false, parts),
+            Condition::Any(parts) => unless(true, parts),
+        }
+    }
+
     pub(super) fn depth(&self) -> usize {
         1 + match self {
             Condition::Key(..) => 0,

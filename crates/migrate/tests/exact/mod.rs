@@ -214,9 +214,10 @@ fn an_as_set_is_one_item_of_birds_path_mask() {
         ("* 7 8 *", false),
         ("* 2", false),
     ] {
-        let (config, _) = imported(&bird_with(&format!(
+        let (config, result) = imported(&bird_with(&format!(
             "if bgp_path ~ [= {mask} =] then accept;"
         )));
+        assert!(result.notes.iter().all(|it| it.reason.contains("AS_SET")));
         let group = &config.peer(ip(PEER)).unwrap().group;
         assert_eq!(
             passed(&group.import, "8.0.0.0/8", attrs.clone()).is_some(),
@@ -609,7 +610,7 @@ fn frr_needs_a_policy_for_ebgp_since_7_4() {
         passed(&group.import, "16.0.0.0/24", plain()).is_some()
     };
     assert_eq!(
-        ["7.2.1", "7.4", "10.1-dev"].map(passes),
+        ["7.2.1", "7.4_git", "10.1-dev"].map(passes),
         [true, false, false]
     );
 }

@@ -80,8 +80,10 @@ pub(super) enum Question {
     Actions,
     Bmp(super::bmp::Ask),
     Outside(outside::Ask),
-    /// By how much the node's saved state can grow, if it can tell.
-    SpareBytes,
+    /// Whether the node's disk lacks the room for a state that is so much longer.
+    LacksRoom(u64),
+    /// The `second_address` on which the node listens.
+    SecondAddress,
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -93,7 +95,7 @@ impl Question {
     pub(super) fn is_slow(encoded: &[u8]) -> bool {
         let slow = [
             Question::Prepare(String::new()),
-            Question::SpareBytes,
+            Question::LacksRoom(0),
             Question::Try(super::nodes::doctor::Task::Examine),
             Question::Outside(outside::Ask::Connect(String::new())),
         ];
@@ -212,11 +214,12 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
         Question::Outside(ask) => outside::answer(handle, &api.relay, &api.data_dir, ask).await,
         Question::Acted(actions) => encode(&api.trail.add(actions)),
-        Question::SpareBytes => {
+        Question::LacksRoom(bytes) => {
             let data_dir = api.data_dir.clone();
-            let spare = crate::runtime::aside(move || crate::disk::spare_bytes(&data_dir));
-            encode(&spare.await.flatten())
+            let lacks = crate::runtime::aside(move || crate::disk::lacks_room(&data_dir, bytes));
+            encode(&(lacks.await == Some(true)))
         }
+        Question::SecondAddress => encode(&handle.dialer.get().and_then(|it| it.second_address())),
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),

@@ -15,7 +15,7 @@ use migrate::import::{self, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::args::{Connection, seconds};
-use crate::api::model::Summary;
+use crate::api::model::{Cause, Fate, Summary};
 use crate::{init, sys, uplinks};
 
 #[derive(Args)]
@@ -125,6 +125,7 @@ struct Report {
 #[derive(Deserialize)]
 struct Explanation {
     paths: Vec<Candidate>,
+    verdict: Option<Fate>,
 }
 
 pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<()> {
@@ -138,19 +139,31 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
     let Compared {
         prefixes,
         differences,
-        not_compared,
+        mut not_compared,
         dump_lacks_a_family,
         refused,
     } = compared;
-    let mut findings = Vec::new();
-    for difference in differences.values().take(asked.limit) {
+    let (mut findings, mut explained, mut unasked) = (Vec::new(), 0, 0);
+    for difference in differences.values() {
+        if explained == asked.limit {
+            break;
+        }
         let mut query = vec![("prefix", difference.key.to_string())];
         query.extend(asked.to.map(|peer| ("to", peer.to_string())));
         let explanation: Explanation = api.get("/v1/explain").query(query)?.fetch().await?;
-        findings.extend(difference.explain(&explanation.paths));
+        // Our own session has no RT-constrain, so it is sent these too.
+        if explanation
+            .verdict
+            .is_some_and(|it| it.cause == Cause::NotAskedFor)
+        {
+            not_compared.insert("the VPN routes that the client has not asked for".to_owned());
+            unasked += 1;
+        } else {
+            findings.extend(difference.explain(&explanation.paths));
+            explained += 1;
+        }
     }
-    let differing = differences.len();
-    let explained = differing.min(asked.limit);
+    let (prefixes, differing) = (prefixes - unasked, differences.len() - unasked);
     api.print(
         &Report {
             prefixes,

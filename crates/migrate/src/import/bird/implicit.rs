@@ -9,6 +9,7 @@ use crate::import::draft::{BIRD_DEFAULTS, Draft, Neighbor};
 use crate::import::policy::{Action, Term};
 
 /// BIRD takes no prefix whose address is loopback, multicast or broadcast, or in 0.0.0.0/8 and not zero.
+/// Of the IPv6 forms of IPv4 addresses it takes the public ones, which nobody routes.
 pub(super) fn drop_martians(chains: &mut [(Family, Vec<String>)], draft: &mut Draft) {
     let accepts = |it: &Term| it.action == Some(Action::Accept);
     if !chains.iter().any(|it| draft.terms(&it.1).any(accepts)) {
@@ -20,7 +21,9 @@ pub(super) fn drop_martians(chains: &mut [(Family, Vec<String>)], draft: &mut Dr
         "127.0.0.0/8 le 32",
         "224.0.0.0/4 le 32",
         "255.255.255.255/32",
-        "::1/128",
+        "224.0.0.0/3",
+        "::/96 ge 97",
+        "::ffff:0:0/96 le 128",
     ];
     let entries = others.map(str::to_owned).into_iter().chain(this_network);
     let families = [
@@ -60,9 +63,7 @@ pub(super) fn note_next_hops(
                 } else {
                     Family::Ipv4
                 }
-        }) && !term.condition.tests(&|key, value| {
-            key == "family" && !value.to_string().contains(&format!("\"{family}\""))
-        })
+        }) && term.condition.in_family(&family.to_string()) != Some(false)
     };
     if chains
         .iter()

@@ -370,7 +370,11 @@ impl<'a> Reader<'a> {
                     _ => self.channel_option(option, family, neighbor),
                 }
             }
-            let default = self.default_tables.get(&family).cloned();
+            let default = match &*family.to_string() {
+                "ipv4-labelled" => Some("master4".to_owned()),
+                "ipv6-labelled" => Some("master6".to_owned()),
+                _ => self.default_tables.get(&family).cloned(),
+            };
             if !options
                 .iter()
                 .any(|it| it.words().first() == Some(&"table"))
@@ -378,6 +382,13 @@ impl<'a> Reader<'a> {
                 && !self.is_the_one_table(family, &default.unwrap_or_default())
             {
                 self.draft.note(neighbor.line, session.name, ONE_TABLE);
+            }
+            if self
+                .tables
+                .get(&family)
+                .is_some_and(|it| ["master4", "master6"].contains(&&**it))
+            {
+                self.draft.note_peer(neighbor, "its labelled routes share a table with unicast ones in BIRD, and Stratus passes no route from one family to another");
             }
             limits.insert(family, limit);
             let name = neighbor.group.as_deref().unwrap_or(session.name);
@@ -421,7 +432,8 @@ impl<'a> Reader<'a> {
             ["next", "hop", "self" | "address", ..] if is_on(&words) => {
                 self.note(option, FORWARDS_NOTHING)
             }
-            ["table", "master4" | "master6"] | ["next", "hop", "self", _] => {}
+            ["table", "master4" | "master6"] if Family::UNICAST.contains(&family) => {}
+            ["next", "hop", "self", _] => {}
             // Only unicast has default tables.
             ["table", name]
                 if !Family::UNICAST.contains(&family) && self.is_the_one_table(family, name) => {}

@@ -197,7 +197,9 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
                 (global.hold_time, global.requires_policy) = (9, false)
             }
             ["frr", "version", version] => {
-                let numbers = version.split(['.', '-']).map_while(|it| it.parse().ok());
+                let numbers = version
+                    .split(|it: char| !it.is_ascii_digit())
+                    .map_while(|it| it.parse().ok());
                 let numbers = Vec::<u32>::from_iter(numbers);
                 global.enforces_first_as = numbers[..] >= [10][..];
                 global.requires_policy &= numbers.is_empty() || numbers[..] >= [7, 4][..];

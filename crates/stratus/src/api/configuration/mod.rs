@@ -129,11 +129,8 @@ impl Api {
         if bytes < DISK_BLOCK_BYTES {
             return Ok(());
         }
-        let poll = self
-            .ask_all::<Option<u64>>(&map, Question::SpareBytes)
-            .await;
-        let is_short = |spare: &Option<u64>| spare.is_some_and(|it| it < bytes);
-        let roomy = poll.answers.iter().filter(|it| !is_short(&it.1)).count();
+        let poll = self.ask_all::<bool>(&map, Question::LacksRoom(bytes)).await;
+        let roomy = poll.answers.iter().filter(|it| !it.1).count();
         match roomy < poll.answers.len() && 2 * (roomy + poll.silent.len()) <= map.nodes.len() {
             true => Err(Refusal::CannotSave)?,
             false => Ok(()),
@@ -146,20 +143,9 @@ impl Api {
         in_force: &Arc<Config>,
         earlier: Arc<Config>,
     ) -> Result<(Arc<Config>, Vec<String>), Failure> {
-        let on_second = async |node: &config::Node| {
-            in_force
-                .node(&node.name)
-                .filter(|it| has_left_second(node, it))?;
-            (self.finds(&node.name, node.second_address?).await).then(|| node.name.clone())
-        };
-        let mut calls = Vec::new();
-        for node in &earlier.nodes {
-            calls.push(on_second(node));
-        }
-        let (listening, on_second) =
-            tokio::join!(self.listening(in_force, &earlier), join_all(calls));
-        let on_second = Vec::from_iter(on_second.into_iter().flatten());
-        let kept = kept_by_rollback(in_force, &earlier, &listening?, &on_second);
+        let listening = self.listening(in_force, &earlier).await?;
+        let on_second = self.on_earlier_second(in_force, &earlier).await?;
+        let kept = kept_by_rollback(in_force, &earlier, &listening, &on_second);
         let names = Vec::from_iter(kept.iter().map(|it| it.name.clone()));
         if kept.is_empty() {
             return Ok((earlier, names));
@@ -189,6 +175,39 @@ impl Api {
         };
         let mut all = Vec::new();
         for node in &earlier.nodes {
+            all.push(find(node));
+        }
+        Ok(join_all(all).await.into_iter().flatten().collect())
+    }
+
+    /// The nodes that still listen on the `second_address` that they had `earlier`, and have no longer.
+    async fn on_earlier_second(
+        &self,
+        in_force: &Config,
+        earlier: &Config,
+    ) -> Result<Vec<String>, Failure> {
+        let has_left = |it: &&config::Node| {
+            in_force
+                .node(&it.name)
+                .is_some_and(|now| has_left_second(it, now))
+        };
+        let moved = Vec::from_iter(earlier.nodes.iter().filter(has_left));
+        if moved.is_empty() {
+            return Ok(Vec::new());
+        }
+        let told = self
+            .ask_all(&self.view().await?.map, Question::SecondAddress)
+            .await
+            .answers;
+        let find = async |node: &config::Node| {
+            let listens = match told.iter().find(|it| it.0 == NodeId::of(&node.name)) {
+                Some(&(_, address)) => node.second_address == address,
+                None => self.finds(&node.name, node.second_address?).await,
+            };
+            listens.then(|| node.name.clone())
+        };
+        let mut all = Vec::new();
+        for node in moved {
             all.push(find(node));
         }
         Ok(join_all(all).await.into_iter().flatten().collect())
