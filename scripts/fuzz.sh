@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs every fuzz target side by side, for so many seconds. What they learn stays in target/fuzz, and
-# so does any input that fails. It needs neither a nightly compiler nor cargo-fuzz.
+# so does any input that fails. It needs neither a nightly compiler nor cargo-fuzz. With `build` for the seconds, it only builds.
 set -eu
 cd "$(dirname "$0")/.."
 seconds=${1:?give the number of seconds}
@@ -13,6 +13,7 @@ for option in level=4 inline-8bit-counters pc-table trace-compares; do
 done
 RUSTFLAGS=$flags cargo build --release --locked --manifest-path testing/fuzz/Cargo.toml \
     --target "$host" --target-dir target/fuzz
+[ "$seconds" != build ] || exit 0
 
 declare -A running
 for source in testing/fuzz/fuzz_targets/*.rs; do

@@ -121,14 +121,15 @@ check rustfmt cargo fmt --all --check
 check "file lengths" no_long_files
 check "import circles" scripts/import_circles.py
 check "planted bugs" planted_bugs_apply
-# No build keeps all cores busy by itself.
+# No build keeps all cores busy by itself, and nor do the tests.
 check build make --no-print-directory build &
 check python python_is_clean &
 check "pinned build" scripts/try-hand-over.sh build &
+check "fuzz build" scripts/fuzz.sh build &
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check "test build" cargo test --locked --workspace --no-run
-wait
 check tests scripts/cargo-tests.sh
+wait
 check dependencies dependencies_are_allowed
 check fuzz scripts/fuzz.sh 10
 if [ -e "$logs/build.passed" ]; then

@@ -144,7 +144,8 @@ fn birds_tests_of_a_prefix_hold_in_birds_families() {
         let group = exact(
             &bird(
                 "",
-                &["ipv4", "ipv4 mpls", "vpn4 mpls"].map(channel).concat(),
+                &(["ipv4", "ipv4 mpls", "vpn4 mpls"].map(channel).concat())
+                    .replace("ipv4 mpls {", "ipv4 mpls { table labelled;"),
             ),
             PEER,
         );
