@@ -34,3 +34,9 @@ under `link` and `routed`, with hold times of 3 and 9 s.
 
 So starvation alone moves no ingress address there, and the rule only keeps real faults from their remedy. A node that drops packets itself is like a port that does: to spare it would keep the peers' packets where they are lost.
 The simulator has no kernel queues, so it cannot show the flood's part.
+
+## A second attempt, which changed nothing
+
+With that attack alone on four cores, ingress failed over 340 times in seven minutes. We guessed that the flooders seem silent because their own packets are policed, so a policed session reported no silence.
+In one run of 130 s each there were 62 failovers with that rule, and 72 without. One bystander's session ended without it, and none with it, which so few runs cannot tell from chance. It is in the same patch.
+So the silent peers are mostly not being policed at that moment. Where their packets are lost was not traced.
