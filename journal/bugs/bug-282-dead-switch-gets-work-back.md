@@ -26,4 +26,4 @@ Work may thus go to a node that is no better, so a node that recovers is not dam
 
 **The cost.** During a fault, up to 20 broadcasts a second from each node. If all `on_link` peers are dead then, and there are no others, a faulty node may keep or get work until their sessions have timed out.
 
-**What is left.** If a cut leaves peers with sessions on both sides, those of one side are lost: a node's role is the same for all its sessions and doors.
+**What was left** is [bug 1461](bug-1461-trunk-cut-with-peers-on-both-sides.md). If a cut leaves peers with sessions on both sides, those of one side are lost: a node's role is the same for all its sessions and doors.

@@ -24,4 +24,4 @@ So an IP version in which no peer is connected outweighs the one that has all th
 
 **The cost.** None known. At first the rule also held in a version with sessions, and moved those away from their peers: [bug 282](bug-282-dead-switch-gets-work-back.md) has the cure.
 
-**What is left.** With IPv4 sessions on one side of the cut and IPv6 sessions on the other, nothing moves, and those of one side end.
+**What was left** is [bug 1461](bug-1461-trunk-cut-with-peers-on-both-sides.md). With IPv4 sessions on one side of the cut and IPv6 sessions on the other, nothing moves, and those of one side end.

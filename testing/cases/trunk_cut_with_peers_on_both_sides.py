@@ -2,10 +2,9 @@
 """The cable between two switches of the peers' segment is cut, with peers on both sides. All nodes stay connected, on a network of their own.
 
 n0, n1 and the `on_link` peers are on one switch. n2 and the router, with further peers behind it, are on the other. Every peer is still
-reached by a node of the connected majority, but the sessions of one side time out. HOW=versions has IPv6 on one side and IPv4 on the other.
+reached by a node of the connected majority, so no session may end. HOW=versions has IPv6 on one side and IPv4 on the other.
 
-Promises: G30 (P8). It is the admitted rest of bugs 282 and 284, which neither the guarantees nor the known issues name.
-Cause (from the journal): a node has one role for all its sessions, and an address has one ingress node.
+Promises: G30 (P8).
 CONTROL=1: only the peers behind the router have sessions."""
 
 from wiring import *

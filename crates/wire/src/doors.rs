@@ -11,6 +11,9 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use crate::frame::{Frame, Hop, Mac};
+use crate::{arp, ndp};
+
 /// The gap between announcements doubles from the first to the steady one.
 const FIRST_GAP: Duration = Duration::from_millis(5);
 const STEADY_GAP: Duration = Duration::from_millis(250);
@@ -24,6 +27,16 @@ struct Door {
 
 #[derive(Debug, Default)]
 pub(crate) struct Doors(Vec<Door>);
+
+/// Tells one `peer` on the link, at the MAC `to`, that `address` is at `from`. Both are of one IP version.
+pub fn claim([from, to]: [Mac; 2], address: IpAddr, peer: IpAddr) -> Option<Frame> {
+    let hop = Hop { from, to };
+    match (address, peer) {
+        (IpAddr::V4(address), IpAddr::V4(peer)) => Some(arp::answer(hop, address, peer)),
+        (IpAddr::V6(address), IpAddr::V6(peer)) => Some(ndp::answer(hop, address, peer)),
+        _ => None,
+    }
+}
 
 impl Doors {
     /// Doors that were held already keep their schedule. Returns whether any was given up.

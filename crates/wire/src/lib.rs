@@ -31,6 +31,7 @@ mod udp;
 
 pub use batch::{Batch, Outgoing};
 pub use bundle::{Bundler, ETHER_TYPE_BUNDLE, unbundle};
+pub use doors::claim;
 pub use fragments::{Fragment, Reassembly};
 pub use frame::{Frame, Interface, Mac, source_mac};
 pub use icmp::TooBig;

@@ -139,6 +139,8 @@ fn relay_for(turn: usize, peer: IpAddr, view: &View) -> Option<NodeId> {
     let mut rest = Vec::from_iter(view.map.in_service().filter(is_left));
     let first = usize::from(slot_of(peer).0) % rest.len().max(1);
     rest.rotate_left(first);
+    let is_beyond_cut = |&id: &NodeId| id != view.me && view.may_be_beyond_cut_with(id, peer);
+    rest.extend(view.map.in_service().filter(is_beyond_cut));
     let mut ways = relays
         .iter()
         .map(Some)
