@@ -14,3 +14,5 @@
 
 **Why the rest is open.** The disks are the same whether or not a source came just before the loss of power. So either every restart waits for sources that no disk names, or no source's first route is advertised before a majority has saved its address.
 The first delays every prompt restart's End-of-RIB. The second lets a slow or full disk hold routes back, for a list that may be lost. Neither was built: the route at stake was under half a second old, and returns with its source.
+
+That does not show that no fix is possible. A new source's first route could wait until a majority has saved its address, or for a second at most, which a slow disk could not prolong. It needs each node to confirm its save to the session's owner, and delays every peer's first route by that save. It is still untried.
