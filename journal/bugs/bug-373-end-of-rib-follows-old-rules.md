@@ -43,6 +43,12 @@ The last row above was worked through, and not built. Let a range be at index *i
 So the peer would have to hold A's routes as of *i* and B's as of the present: one more index in each range for every change of rules, each with its old values pinned.
 Steps, their cache, shedding and the transfer of old values all rest on one index. I did not try that, as its only gain is an earlier End-of-RIB while the operator's changes have yet to end. It is not shown to be impossible.
 
+## A longer last offer
+
+[The patch](../../experiments/long-last-offer.patch) raises *B* from 4 to 32 MiB. With `ROUTES=15000` all four clients then had End-of-RIB, after about 160 s (one run).
+It was dropped, as it only moves the limit, and at a price. What is committed cannot be overtaken: at the case's rate every withdrawal would wait a minute, and five behind the longest offer.
+The client reads routes for as long that the policy has since hidden, and one step of the exporter may do 64 times its usual work (I10). Late withdrawals are worse than a late marker.
+
 ## In the export of 0.1.0
 
 **Who found it.** A tester of the fix of [bug 341](bug-341-changes-starve-a-slow-client.md), which caused it.
