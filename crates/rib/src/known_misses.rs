@@ -2,6 +2,7 @@
 //!
 //! A session sends a path once for all its prefixes, but a shard's new owner reads it again in each
 //! shard, and decides nothing meanwhile (I7). It need not try thousands of expressions each time.
+//! All nodes of a generation name paths alike, and tell each other what they have found.
 
 use std::hash::{Hash, Hasher};
 
@@ -19,6 +20,8 @@ pub(crate) struct KnownMisses {
     by_name: HashMap<u64, Misses, SecretHash>,
     /// What the last run found. It is guarded, and so may not change the table.
     fresh: Option<(u64, Misses)>,
+    /// What this node has found, and not told the others.
+    untold: Vec<(u64, Misses)>,
     secret: u64,
 }
 
@@ -27,6 +30,7 @@ impl KnownMisses {
         KnownMisses {
             by_name: HashMap::default(),
             fresh: None,
+            untold: Vec::new(),
             secret,
         }
     }
@@ -60,10 +64,27 @@ impl KnownMisses {
     #[inline]
     pub(crate) fn keep_if(&mut self, is_whole: bool) {
         if let Some((name, misses)) = self.fresh.take().filter(|_| is_whole) {
-            if self.by_name.len() * size_of::<(u64, Misses)>() >= MOST_BYTES {
-                self.by_name.clear();
+            self.insert(name, misses);
+            if self.untold.len() < self.by_name.len() {
+                self.untold.push((name, misses));
             }
-            self.by_name.insert(name, misses);
         }
+    }
+
+    pub(crate) fn insert(&mut self, name: u64, misses: Misses) {
+        if self.by_name.len() * size_of::<(u64, Misses)>() >= MOST_BYTES {
+            self.by_name.clear();
+        }
+        self.by_name.insert(name, misses);
+    }
+
+    pub(crate) fn take_untold(&mut self) -> Vec<(u64, Misses)> {
+        std::mem::take(&mut self.untold)
+    }
+
+    pub(crate) fn all(&self) -> Vec<(u64, Misses)> {
+        let mut all = Vec::from_iter(self.by_name.iter().map(|(&name, &it)| (name, it)));
+        all.sort_unstable_by_key(|it| it.0);
+        all
     }
 }

@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// A run that has tried fewer expressions in a row has found nothing that is worth keeping.
 pub(super) const LEAST_MISSES: usize = 64;
 
 /// Each of these terms has an expression, which does not match. It holds for one policy and one path.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Misses {
     start: u32,
     end: u32,

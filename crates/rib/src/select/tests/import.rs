@@ -238,6 +238,42 @@ fn a_path_that_comes_again_is_not_held_against_the_terms_that_it_missed() {
     }
 }
 
+/// The steps that a path takes through 200 terms on a node that has been `told` this, and what that node finds.
+fn import_after(told: &[(u64, config::Misses)]) -> (usize, Vec<(u64, config::Misses)>) {
+    let term = |n| {
+        let own = "x".repeat(n);
+        format!("{{ match.as_path = '_{n}$|^{own}$', then.action = 'accept' }},")
+    };
+    let (mut owner, from) = with_group("", &String::from_iter((1..=200).map(term)));
+    owner.shards.add_source(from.clone());
+    owner.shards.learn_misses(told);
+    let (attrs, mut routes) = (through(&[64500; 250]).to_bytes(), RouteWriter::default());
+    names::write(&mut routes, Some(&attrs), prefix("20.0.0.0/24"), 0);
+    let routes = routes.take();
+    let steps = (1..100).find(|_| {
+        let rest = (owner.shards).apply_some(from.session, &routes, |_| true, &mut 100_000);
+        rest.unwrap().is_empty()
+    });
+    (steps.unwrap(), owner.shards.take_new_misses())
+}
+
+/// Bug 47.
+#[test]
+fn nor_is_one_that_another_node_has_tried() {
+    let (steps, found) = import_after(&[]);
+    assert!(steps > 4, "{steps}");
+    assert_eq!(import_after(&found), (1, Vec::new()));
+}
+
+/// A known issue: see journal/bugs/bug-47-long-import-policy.md.
+#[test]
+#[should_panic = "bug 47"]
+fn nor_if_sixty_thousand_other_paths_have_come_since() {
+    let (_, mut found) = import_after(&[]);
+    found.extend((0..60_000).map(|name| (name, config::Misses::default())));
+    assert_eq!(import_after(&found).0, 1, "bug 47");
+}
+
 /// The tables' hash takes some sets for those that have two words inverted, whatever its secret.
 /// This pair is one for the secret of the tests.
 #[test]
