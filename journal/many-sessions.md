@@ -38,6 +38,8 @@ So 200 seeds were also run once with both thresholds at zero, and passed. Such a
 - **Bug 477 is open.** With all of the above, `many-listeners --threads 1` still lost 28 to 411 sessions in each of three runs on 32 cores. Ticks were then 15% of the thread.
   The rest went on sending to 6,300 sessions in one turn, and a commit needs several turns. So in a group of over 2,048, only 512 send in a step, and a long tick is followed by as much time without one.
   With 10,000 clients on the busy machine, 5 sessions were lost before, 1 with the first change, and none in two runs with both. There 19,000 still failed, already in the join. They have not been run on quiet cores since.
+  `many_listeners_on_one_thread.py` is expected to fail, and on four cores does so in the join. With 8,000 clients there, [shorter steps](../experiments/short-steps.patch) and 128 senders in each passed one run of two, and none passed without.
+  That is no fix: each session costs a thread a fixed time in every hold time, so some number of them always fails. More threads or a longer hold time raise that number.
 - At a hold time of 3 s an idle node with 4,000 sessions takes 0.8 to 1 core, with the peers' kernels. That is far from the 5% which holds for a few hundred.
 - A round of KEEPALIVEs reads every session, a listing names all of a slot's connections, and memory is reviewed peer by peer every 0.8 s.
 - The Bloom filter for connections has under two bits for each of 20,000, so it keeps little of a flood out of their queue.

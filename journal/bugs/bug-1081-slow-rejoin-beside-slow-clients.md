@@ -22,11 +22,23 @@ The four cores were full, on a busy machine, and the runs were not made in turns
 
 **A wrong guess.** The first version wrote two undo entries for each told view, and left the joining of them to tidying. That could not keep up, and 32 MB of old values became 86. A value now also stands for the unknown indexes below its view.
 
-**Left.** A piece carries each decision that it names. If one origin AS has the whole table, routes with equal attributes are scattered over all pieces. The case's first table was like that, with AS paths of 800 bytes:
+**What that left.** A piece carried each decision that it names. If one origin AS has the whole table, routes with equal attributes are scattered over all pieces. The case's first table was like that, with AS paths of 800 bytes:
 the joiner fetched 577 MB, and settled after 16 to 24 s. The clients then needed over 30 s to read their tables, which were right in the end. The case now has many origins.
 
 **Cost.** The messages have changed (protocol 15). A question takes up to 60 KB.
 
 **Test.** `rejoin_beside_slow_clients.py`, and `a_joiner_is_told_what_many_peers_hold_in_a_few_times_the_bytes_of_the_oldest`. The searches of the Loc-RIB and of export now tell several views at once.
 
-`ONE_ORIGIN=1` shows what is left, and is expected to fail. In one run on a machine with a load average of 90, the cluster had not settled after 30 s. No fix was tried: a piece would have to refer to the decisions of earlier pieces.
+## One origin
+
+**Fix.** A piece now only names the decisions that its joiner has merged before, by 16 bytes (`loc_rib/told.rs`). The joiner finds them in its own table, so it keeps nothing more. If it has freed one since, the piece counts as late,
+and the donor forgets what it has told. In the audit's growth attack, 3 pieces of 465 were late for any reason.
+
+With `ONE_ORIGIN=1` the cluster settled after 12.4 and 13.0 s, against 29.1 s before (four busy cores, not in turns). In the first of those runs eight clients had not read their tables 30 s later, but were
+within 13% of them. One Python process parses all twenty, which is the likely cause. The second run passed.
+
+**A wrong guess.** The first version remembered decisions across families, whose tables each store their own. The search of export found that.
+
+**Tests.** `a_decision_whose_routes_lie_in_many_pieces_is_sent_once` and `a_piece_that_names_a_decision_which_the_joiner_has_freed_is_late`. Both searches now name decisions too.
+
+**Cost.** The messages have changed (protocol 17). A donor keeps up to 1.1 MB for each joiner, and both hash each decision of a piece. Beyond 57,344 decisions, the further ones are sent whole each time.

@@ -51,3 +51,6 @@ Each fails in some row, and all in the last. There the copies really are made by
 Two ways are left, and both are new designs. A decision could name its paths and not copy them, so that little is left to blame. Or a sample of prefixes that shared a decision at the baseline could show whose paths now tell them apart.
 
 **What is still open, in short.** When memory is short, and two feeds keep flapping the very routes whose paths a third peer varies, the slower feed can be closed for that peer.
+
+**No further rule is in sight.** In the last row of the table, the feed's and the attacker's messages since the baseline can be swapped without changing any decision, so nothing that is worked out from decisions tells them apart.
+The two new designs above remain untried. A pause does not replace the blame, as the copies stay while their routes do.

@@ -73,3 +73,6 @@ Two nodes, and three with one down or drained, served on. Five with one down res
 **One cost is dearer than it sounded.** When one of three nodes was killed just as another restarted, every session ended, as it would in any restart. That lasts about a second with small tables, but here peers choose the moment. Five nodes can spare both.
 
 **What is still open, in short.** If a bug of ours is a loop that keeps what it allocates, each interruption loses memory: up to 64 MiB the first time and in parsing, and otherwise 4. A node that needs it back hands over and restarts. Peers that trigger it faster than that, or while the node cannot be spared, take it past its budget, the least budget after some 80 MiB.
+
+**No other attempt is in sight.** The allocator could give each unit a heap of its own, but to free that heap is the freeing that was tried and taken out: whatever a stage has cached from it would dangle.
+Without freeing, each offender that is tried loses memory, and only a restart returns it. So the loss is bounded only by refusing untried input, or by restarting a node that cannot be spared, and both end or starve bystanders.

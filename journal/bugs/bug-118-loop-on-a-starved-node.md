@@ -31,3 +31,6 @@ Such a worker does take time from the node's other workers on its core.
 A third reader only read that change, and found nothing.
 
 **What is still open, in short.** An endless loop that a route triggers has a node taken out that has only an eighth of a core, if a higher priority wins it no more. No session ended.
+
+**No fix is possible for the rest.** A loop can be told from sound work only by the processor time that it takes, and sound work takes up to tens of milliseconds. A stuck node must be out within 1.2 s on the clock.
+So there is always a share of a core at which one bound passes before the other, and the three attempts above each only moved that share. The removal ends no session.

@@ -30,3 +30,11 @@ While prompt clients have a backlog, a peer's input can fall to 2,000 prefixes a
 - A session's end and a change of policy leave no ACK to hold back. Nor are first tables and refreshes waited for, or any client could slow all input.
 - A marker waits for 1 s at most, so that churn cannot stop a new table for good. Each flooding peer therefore gets 2,000 prefixes a second, and many together can still outrun export.
 - Backlogs in VPN families are not waited for, as export delays those on purpose during a load.
+
+## A thread with three sessions or fewer
+
+A quarter of those is none, so a marker waits for each. That is not harmful by itself: only a client that reads promptly and is behind by our fault is waited for, and its own 30 s need that.
+With one slow reader on each of a few threads, 400,000 routes were acknowledged after 1.5, 1.6 and 2.3 s when those read 20 KB, 200 KB and 1 MB a second, against 1.1 and 1.4 s without them (single runs).
+
+**No fix for the first point.** One TCP reset withdraws a whole table, and P3 allows 30 s to tell every client. A cluster whose processors or links need longer for that cannot do it, whatever it acknowledges.
+The other two points could be mended only by stopping input for good while clients are behind, which any client's policy could then cause. They were not tried.

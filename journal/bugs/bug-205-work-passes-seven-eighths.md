@@ -76,3 +76,6 @@ The eighth that a peer may add as churn is granted anew with each count, as it w
 So is `small_floods_do_not_add_up_between_rests`: the thirty-second is granted anew after a minute below three quarters.
 
 **What is still open, in short.** When a dead or drained node's work takes another past seven eighths of its share for routes, and its peers have together added over a thirty-second of that share since three quarters, those that added most are closed. A feed's return from a dip of over an eighth of its routes can count as that, chiefly if the node ends beyond fifteen sixteenths, was over three quarters before, or has just given up work. And the eighth that a peer may add as churn is granted anew after each copy of the Loc-RIB, and the thirty-second after each minute below three quarters, so peers that add that much each time can pass the share.
+
+**One attempt is left, and was not made.** The open case closes a feed at 91%, because its earlier size is remembered in bytes of a placement that the death has changed. The number of routes in its last session does not depend on placement,
+and could excuse a return up to fifteen sixteenths. Shards would have to learn that number. Beyond the share no rule helps, as somebody's routes must go. To pause such a peer, as for bug 497, waits for memory that only a node's return brings.

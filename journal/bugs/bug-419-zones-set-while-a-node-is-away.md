@@ -22,3 +22,18 @@ The node that takes the command asks this, and not the log. Nodes of an earlier 
 A zone that loses all nodes but one, or whose nodes return one by one after a fault, gets a copy of every session on that one, as no command is there to refuse.
 
 **Wrong guesses.** Our first refusal advised adding the nodes to the old zones, and giving them their own later. That second step moves nearly all work, and was refused too.
+
+## A zone that loses all nodes but one
+
+**How it showed.** Of nine nodes in three zones, at most 38% full, two of one zone die. The third got a copy of every session, and 15 of 48 idle feeds were closed (`zone_down_to_one_node.py`).
+
+**Cause.** Each slot's third copy was sought in the third zone, however few nodes that had left.
+
+**Fix.** It is no longer sought in a zone in which fewer than half of the nodes work (`layout.rs`). Such a node stands by for its neighbours in the ring. The first standby is always in another zone than the owner,
+so every session still outlasts the loss of any one zone. In that case the node now ends at 44%, and nobody is closed. A new third zone can also start one node at a time, and is no longer refused.
+
+**Test.** `the_last_node_of_a_third_zone_holds_only_its_share_and_each_slot_is_in_two_zones`, and that case.
+
+**Cost.** Meanwhile some sessions have their three copies in two zones. Slots move once more when the zone gets its half back. All nodes must place alike, so this is part of protocol 17.
+
+**A limit.** With only two zones, every session needs a copy in each to outlast the loss of the other. So the last node of either has them all, and must have the memory.

@@ -21,3 +21,6 @@ connected. We prefer an established session to a new one. Only `max_prefixes`, o
 **Wrong guess.** To close the youngest session first. An attacker need only be early.
 
 **A second reader** read the rule for capped ranges and found no hole. The cases were not run again.
+
+**The case of that limit** is `same_range.py crowd`, which is expected to fail: the honest client got a Cease. To pause it in place of closing it would not help. A pause waits for memory that comes back, and these routes stay,
+so its table would never be whole. No other rule is left that the argument above does not cover.

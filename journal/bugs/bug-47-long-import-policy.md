@@ -128,7 +128,7 @@ On four cores, 500,000 routes with paths of their own took 1.1 to 1.2 s under 40
 
 ## Open: many paths, and terms that the index cannot rule out
 
-A node must still try such terms once on each path that is new to it. With 8,000 of them and 40,000 paths the restart took 51 s (`FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart`, which is expected to fail).
+A node must still try such terms once on each path that is new to it. With 8,000 of them and 40,000 paths the restart took 51 s (`FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart`).
 A path that contains the words of thousands of terms, and matches none, costs as much. A stretch ends at any term that is not missed for its expression, and only the longest is kept.
 Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
 Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.
@@ -138,5 +138,19 @@ Only `max_prefixes` bounds that work. A fix for any policy needs copies that kno
 ## With standby shards
 
 That case now passes: in one run another peer's changes took under 0.1 s, as a shard's standby has imported its routes already.
-The wait returns if a node dies before its shards have standbys again. With `twice`, a second node dies 10 s after the restart, and changes took 66 s. That form is expected to fail.
-By reading, it is the same while memory has no room for standbys, or just after a change of import policy. No further fix was tried.
+The wait returns if a node dies before its shards have standbys again. With `twice`, a second node dies 10 s after the restart, and changes took 66 s.
+By reading, it is the same while memory has no room for standbys, or just after a change of import policy.
+
+## Nodes share what paths have missed
+
+**Cause.** What a path had missed was known only to the nodes that had imported it, and a restarted node knew nothing.
+
+**Fix.** All nodes of a generation name paths alike. So each now tells the others what it has found, at every tick, and tells a node that enters service all that it knows (`rib/known_misses.rs`).
+That is still no verdict: it depends only on the path and the policy. In one run of `twice`, another peer's changes then took under 0.1 s.
+
+**Test.** `nor_is_one_that_another_node_has_tried`, and the case.
+
+**Cost.** One more message between nodes, of 12 to 15 bytes for each path and node, only under a policy with 64 expressions or more. Every node's table now has all paths, so it is emptied sooner.
+
+**Left.** The table holds 57,344 paths (`nor_if_sixty_thousand_other_paths_have_come_since` is expected to fail). It does not help with terms on communities or prefixes, or just after a change of import policy.
+A fix for all of those would let a shard decide its other routes while the costly ones wait. That changes what I7 and the withdraw barrier rest on, and was not tried.

@@ -35,3 +35,6 @@ A skip matters only once the peer has heard of an index after its start, so any 
 
 `skipped_log_ends_a_later_takeover.py` ended the session in two runs of two, and its control passed twice. It takes three paused nodes, a slow client, and then the death of the one that returned.
 No fix was tried beyond the options above: a table holds one past for each view, so a standby that keeps the other past for its own sessions can only close this one or answer wrongly.
+
+**No other option is in sight.** The session's three copies were out together, which is beyond P1, and then its only server died too. To serve it from the other past can leave a withdrawn route at the client.
+The Cease is the safe outcome, and the client gets a right table in its next session.

@@ -104,3 +104,36 @@ So that rule would not have acted. Caches and links had 20 MiB, and 125 were cou
 the joiners entered service and the first growers were closed, and did not fall again. It is the next thing to trace. The first node to restart was `joining` for over 20 s.
 
 `attack_during_restarts.py growth` is expected to fail.
+
+## Growing peers are paused
+
+**A trace** of the heap ([`heap-trace.patch`](../../experiments/heap-trace.patch)), of credit and of the room for old values found three causes.
+
+- **What is counted nowhere outgrows the slack.** At 274 MiB a node counted 153. The program's file had 32, the allocator's holes 44, and packet buffers and messages on their way 45. After several attacks
+  that part reached 175 MiB, against 104 in the budget. So no sum of counted parts can keep the budget.
+- **Stopped floods were not stopped.** Each kept 40 to 70 KB of credit for a trip of 1 to 4 s, and together they added up to 30,000 prefixes a second. With joiners the stop also began late, at a quarter of a room that was large
+  because routes were still few.
+- **The stop held up honest churn.** An upstream with 250 UPDATEs a second got less than it sent, and in one run never caught up in eight minutes. See [bug 542](bug-542-late-after-crowded-routes.md).
+
+**Fix.** A node that stops floods now also tells all nodes to pause the peers that are announcing a table (`session/window.rs`). Churn and withdrawals go on. Old values borrow nothing from routes once the process has three quarters
+of its budget, and while there are joiners floods wait from a 64th of the budget on. The pause ends as the stop does: when prompt readers have caught up by half, or the copies are whole.
+
+Single runs of the growth attack on eight cores, which other work shared, at a load average of 20 to 150. They did not alternate.
+
+| | peak of 320 MiB | settled within the audit's minute |
+| --- | --- | --- |
+| before | 336; on four cores 344 | yes; no |
+| the pause, and the limit from three quarters on | 331 | no |
+| and a rate for churn | 306, 290 | yes, no |
+| and the earlier stop for joiners | 261, 284 | yes, in both |
+
+The whole of `all-at-once` then passed in one run of two. The other failed in another attack, as [bug 1320](bug-1320-silent-session-under-growth.md) describes.
+
+**A wrong guess** was that the pause could be total. A peer whose send buffer does not drain for two hold times may close the session (RFC 9687). So a paused peer sends two segments a second,
+and eight such peers still add 4,600 prefixes a second. That figure comes from reckoning with a buffer of 128 KiB and a hold time of 9 s. No real router was paused.
+
+**Tests.** `a_pause_of_growth_leaves_a_table_a_trickle_and_ends_no_session`, `old_values_borrow_nothing_once_the_process_nears_its_budget` and `a_joiner_does_not_wait_until_a_quarter_of_a_large_room_is_full`.
+
+**Cost.** One more message between nodes. On a node with the least budget, beside crawling clients and a death, an honest table took about 4.5 s in place of 2, and 7.3 s at most (`crawlers_stop_no_flood.py`, two runs against one).
+
+**Left.** If the clients never catch up, as on starved cores, the trickle still fills the share for routes, and the closed peers' routes then become old values. The second row shows that. So the case stays open.

@@ -27,3 +27,19 @@ So the routes wait at their source. By reading, each session falls to the same l
 
 It showed no gain where the cores were short, and was dropped. The attackers wrote about as much there. They are closed over 25 times in a run, and each new session begins with full credit, which may be why.
 No run reached 30 s, nor did two runs of the whole part, at 19 and 15 s. `attack_during_restarts.py thousand` runs the attack, and may fail.
+
+## Churn keeps a rate
+
+A trace of [bug 497](bug-497-growers-get-bystanders-closed.md) showed the same from the other side. Once trips last over a second, for whatever reason, every busy session has 8 KiB for each. The audit's busiest source needs
+about 6 KB of credit a second. So it falls behind for as long as others keep the trips long, and has that backlog to send when its input stops.
+
+**Fix.** A peer that sends no table gets the least credit for every half second of a trip, up to the 64 KiB that it starts with (`pacing.rs`). No peer has more on its way than a new session may, so the worst queue is as before.
+This does not depend on what the attackers' changes cost, nor on their sessions being new.
+
+Tables were then right 2.9 and 1.8 s after that attack, against 7.6 s before (single runs on eight shared cores). The 30 s were not reached before either, so this is the mechanism and not the failure itself.
+
+**Test.** `churn_keeps_a_rate_when_others_make_its_trips_last_seconds`.
+
+**Cost.** If churn alone overloads a cluster so far that trips last over half a second, its queue can become eight times as long. That was not measured.
+
+**Left.** On starved cores the restarted nodes can take over a minute to get their copies, which the audit also counts as a failure.

@@ -10,3 +10,15 @@ The cause is not proven. [A trace of a larger load](../vpn-load.md#what-a-trace-
 A KEEPALIVE waits behind its own slot's earlier records, so it probably waits for input that was recorded while the credit was still large.
 
 No run with a thread for replication has had a silence of over 1.2 s, but those had enough cores too. A longer hold time should avoid it.
+
+## A case, and an attempt
+
+`starved_load.py` gives each of four nodes a fixed share of one core. With a thirtieth the longest silence was 3.8 s, with a forty-fourth 5.5 to 7.2 s, and with a hundredth sessions ended in every run.
+The death was not the cause there: the node was out of service within 0.2 s, and sessions ended 6 to 35 s later. A commit takes several turns of three threads, and a turn of 10 ms then lasts a second.
+In the worst runs the nodes also took each other out as stuck.
+
+[`short-steps.patch`](../../experiments/short-steps.patch) cuts the work of a step to about an eighth in parsing, import, applying, copying and sending. In turns, 6, 11 and 7 of 60 sessions ended with it, and all 60 each time without.
+But five more runs without it lost 4 to 9, and one all 60, so the figures depend on whether that cascade begins. No run kept all sessions, and shorter steps cost every node speed, so it was dropped.
+Of those runs without the patch, the four from before the fixes of bugs 497 and 1081 had no cascade, and four of the five after them did. No cause for that was found, and at a forty-fourth the two were alike.
+
+Any design needs some processor time on a majority for each hold time, so some share always fails. KEEPALIVEs that are committed ahead would lower that share, and were not tried: they meet the shared stream and the hand-over.

@@ -57,3 +57,6 @@ So twice the trip passes every test of the model, and makes a real load take 1.7
 A real pass costs a packet for every session, and is cheap only if much has queued for it. Nor would that cap help where trips are long, or where the cost rises more than twentyfold.
 
 **What is still open, in short.** A peer that turns from cheap routes to costly ones delays the others each time, by about a second. Peers that do so together add up: 16 s for sixteen.
+
+**No other attempt is in sight.** What input costs is known only after its window has been promised, so the queue is at least one trip's input at the new cost. Both ways to make that input smaller were built, and slow every load.
+The delay breaks none of the five promises.

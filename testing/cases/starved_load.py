@@ -13,7 +13,7 @@ from common import background, config
 from shares import CONTROL, table
 from speakers import V4, Speaker, run_lab, say, threads_of
 
-RIVALS = 0 if CONTROL else int(os.environ.get("RIVALS", 90))
+RIVALS = 0 if CONTROL else int(os.environ.get("RIVALS", "90"))
 SECONDS = 40
 
 
