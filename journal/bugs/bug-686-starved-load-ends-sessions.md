@@ -19,6 +19,6 @@ In the worst runs the nodes also took each other out as stuck.
 
 [`short-steps.patch`](../../experiments/short-steps.patch) cuts the work of a step to about an eighth in parsing, import, applying, copying and sending. In turns, 6, 11 and 7 of 60 sessions ended with it, and all 60 each time without.
 But five more runs without it lost 4 to 9, and one all 60, so the figures depend on whether that cascade begins. No run kept all sessions, and shorter steps cost every node speed, so it was dropped.
-Of those runs without the patch, the four from before the fixes of bugs 497 and 1081 had no cascade, and four of the five after them did. No cause for that was found, and at a forty-fourth the two were alike.
+The cascade first seemed to come with the fixes of bugs 497 and 1081. But in five pairs of runs in turns, 9, 4, 60, 60 and 26 sessions ended before those fixes, and 8, 60, 57, 57 and 49 after. It follows the machine's load, and at a forty-fourth the two were alike.
 
 Any design needs some processor time on a majority for each hold time, so some share always fails. KEEPALIVEs that are committed ahead would lower that share, and were not tried: they meet the shared stream and the hand-over.
