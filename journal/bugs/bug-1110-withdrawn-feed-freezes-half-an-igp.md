@@ -8,7 +8,7 @@ Fixed in part.
 
 **The cause.** Costs were published from the middle of the withdrawal, and then kept as the last.
 
-**The fix.** A read during which more routes are withdrawn is repeated, for up to a second. A slower withdrawal, in the order of a hash table or of the NLRI, leaves routers that are still reached but have lost their Node NLRI. No IGP does that, so the costs then stay until the table has been at rest for 25 s. A producer behind a reflector is now also awaited like [a peer](bug-1117-feeds-that-end-in-turn.md), by its ORIGINATOR_ID.
+**The fix.** A read during which more routes are withdrawn is repeated, for up to a second. A slower withdrawal, in the order of a hash table or of the NLRI, leaves routers that are still reached but have lost their Node NLRI. No IGP does that, so the costs then stay until their number has not grown for 25 s. A producer behind a reflector is now also awaited like [a peer](bug-1117-feeds-that-end-in-turn.md), by its ORIGINATOR_ID.
 
 **The test.** `bug_1110_routers_that_are_reached_do_not_lose_their_node_nlri`, `second_cluster_freezes_half_an_igp.py` and `slowly_withdrawn_table_takes_living_pes.py`.
 

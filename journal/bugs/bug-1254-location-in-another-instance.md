@@ -10,4 +10,4 @@
 
 **The test.** The two Rust tests named `bug_1254_...`, and `location_in_another_instance.py`.
 
-**The cost.** Such a location ranks next hops outside its instance by its configured costs, and no longer by those of `[igp]`. The waits for a failing feed count only the routers that `[igp]` reaches, so the location falls back at once when its instance's routes go.
+**The cost.** Such a location ranks next hops outside its instance by its configured costs, and no longer by those of `[igp]`. See also bugs 1505 and 1506.

@@ -11,4 +11,4 @@ The first area also passed for the whole IGP, as only one router was missing, wh
 
 **The test.** The two Rust tests named `bug_1339_...`, and `partial_costs_replace_kept_routes.py`.
 
-**The cost.** If a PE that was a producer does not survive the outage, tracking begins 25 s late. A new file, which 0.2.0 ignores, written at most once a second and at 50 kB/s. Only the computing node's copy is read: if that is lost the bug shows as before, and if it is old, paths are ranked by old costs meanwhile.
+**The cost.** If a PE that was a producer does not survive the outage, tracking begins 25 s late. A new file, which 0.2.0 ignores, written at most once a second and at 50 kB/s. See also bugs 1500 and 1503.

@@ -11,12 +11,13 @@ AWAY=1: only one area's producers leave, for over 25 s. REMEDY=1 gives the produ
 
 from connectors import *
 
-TEXT = config(rest="""[igp]
+TEXT = config(rest=f"""[igp]
 routers = ["10.255.0.1"]
 track = ["10.255.0.0/24"]
 [group.producers]
 role = "client"
 families = ["bgp-ls"]
+graceful_restart = {"true" if ENV("REMEDY") else "false"}
 [[peer]]
 address = "198.19.8.0/24"
 group = "producers"

@@ -98,6 +98,8 @@ impl CostTable {
 pub struct CostSummary {
     /// How many routers are reached.
     pub routers: u32,
+    /// How many more the roots in other instances reach.
+    pub other_routers: u32,
     /// The router from which each location's costs are counted.
     pub roots: Vec<(LocationId, IpAddr)>,
     /// Why the costs do not follow BGP-LS at present, if they do not.

@@ -517,4 +517,6 @@ fn bug_1402_newly_tracked_next_hops_cannot_be_previewed_without_costs() {
     assert!(lacks_input(tracked, (tracked.0, "next_hop = '10.0.0.9'")));
     assert!(!lacks_input(tracked, (tracked.0, "next_hop = '11.0.0.9'")));
     assert!(!lacks_input(tracked, (tracked.0, "med = 2")));
+    // Bug 1507.
+    assert!(lacks_input((tracked.0, "next_hop = '11.0.0.9'"), tracked));
 }

@@ -9,11 +9,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use node::Writer;
-use rib::facts::{CostSummary, CostTable, Roots, roots_of};
+use rib::facts::{CostSummary, CostTable, Extent, Roots, roots_of};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::losses::{Provenance, is_torn};
+use super::losses::{Provenance, is_torn, undescribed};
 use super::snapshot::{self, Snapshot, Unread, guarded};
 use super::topology::Topology;
 use super::watch::{ImportWatch, LONGEST_DELAY, POLL, Watch};
@@ -51,8 +51,10 @@ struct Costs<'a> {
     topology: Option<Topology>,
     /// Who had exported that.
     provenance: Option<Provenance>,
-    /// How many routers with a Node NLRI the last read reached.
-    described_routers: u32,
+    /// The most routers without a Node NLRI since the table was torn.
+    most_undescribed: u32,
+    /// After a cold start, the saved costs of the prefixes that no producer has exported since.
+    restored: Option<CostTable>,
 }
 
 pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes): (bool, usize)) {
@@ -68,13 +70,14 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         import: ImportWatch::default(),
         topology: None,
         provenance: None,
-        described_routers: 0,
+        most_undescribed: 0,
+        restored: None,
     };
     if costs.summary.routers == 0 && costs.summary.expected.is_none() {
         costs.summary.expected = super::producers::load(data_dir).await;
     }
     if costs.summary.expected.is_some() {
-        restore(log, data_dir).await;
+        costs.restored = restore(log, data_dir).await;
     }
     costs.import.is_uniform(&log.writer().await);
     costs.watch.inherited = costs.summary.trusted.clone();
@@ -100,14 +103,15 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
             continue;
         }
         let table = costs.step(is_uniform, has_new_roots).await;
+        costs.restored.take_if(|_| costs.summary.expected.is_none());
+        let table = table.map(|it| match costs.summary.expected {
+            Some(_) => saved_costs::fill_gaps(it, costs.restored.as_mut()),
+            None => it,
+        });
         let former = table.as_ref().and_then(|_| costs.former_costs());
         let edit = |facts: &mut rib::Facts| {
             facts.set_cost_summary(costs.summary.clone());
-            if let Some(table) = table.clone() {
-                let mut table = match costs.summary.expected {
-                    Some(_) => saved_costs::fill_gaps(table, facts),
-                    None => table,
-                };
+            if let Some(mut table) = table.clone() {
                 // Those of still earlier roots, and any that can no longer be found, stay as they are.
                 let kept = (costs.summary.former.as_ref()).and_then(|_| facts.cost_table());
                 former.iter().chain(&kept).for_each(|it| table.join(it));
@@ -124,20 +128,25 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
     }
 }
 
-/// Puts the saved costs in force, unless there are others.
-async fn restore(log: Log<'_>, data_dir: &Path) {
+/// Puts the saved costs in force, unless there are others. Returns the restored costs in force.
+async fn restore(log: Log<'_>, data_dir: &Path) -> Option<CostTable> {
     let Writer { facts, config, .. } = log.writer().await;
     if facts.cost_extent().is_none()
-        && let Some(table) = saved_costs::load(data_dir, roots_of(&config)).await
+        && let Some(table) = saved_costs::newest(log.nodes, data_dir, &roots_of(&config)).await
     {
         info!("the saved IGP costs rank paths until the BGP-LS peers are back");
         log.commit(|facts| facts.set_costs(table.clone())).await;
+        return Some(table);
     }
+    facts
+        .cost_table()
+        .filter(|it| it.extent == Extent::Restored)
 }
 
 /// Makes what was `found` the measure of later losses.
 fn count_from_wanted(summary: &mut CostSummary, found: &CostSummary) {
     (summary.routers, summary.described_routers) = (found.routers, found.described_routers);
+    summary.other_routers = found.other_routers;
     summary.counted_from = summary.wanted[0].1.clone();
 }
 
@@ -163,7 +172,8 @@ fn review_departed(
         .copied()
         .map(until)
         .collect();
-    summary.routers > found.routers + few
+    (summary.routers > found.routers + few
+        || summary.other_routers > found.other_routers + FEW_ROUTERS)
         && summary.known_routers > found.known_routers + few
         && summary.departed.values().any(|&it| it > now.as_secs())
 }
@@ -173,13 +183,14 @@ fn review_expected(summary: &mut CostSummary, now: Duration) {
     let mut until = summary
         .expected_until
         .unwrap_or((now + RETURN_TIME).as_secs());
+    let reached = summary.routers + summary.other_routers;
     summary.expected.take_if(|(sources, routers)| {
         let missing = sources.difference(&summary.sources).count() as u32;
         // Each missing producer may be one of the routers, and dead, or may have a small area of its own.
-        if summary.routers + missing >= *routers {
+        if reached + missing >= *routers {
             until = until.min((now + FEED_DOUBT_TIME).as_secs());
         }
-        missing == 0 || summary.routers >= *routers || now.as_secs() >= until
+        missing == 0 || reached >= *routers || now.as_secs() >= until
     });
     summary.expected_until = summary.expected.as_ref().and(Some(until));
 }
@@ -372,10 +383,13 @@ impl Costs<'_> {
         provenance
     }
 
-    /// Returns whether the table seems to be on its way out, and has not been at rest for long.
+    /// Returns whether the table seems to be on its way out, and has lately gone on with that.
     fn review_torn(&mut self, found: &CostSummary) -> bool {
-        let last = std::mem::replace(&mut self.described_routers, found.described_routers);
-        let until = (self.summary.torn_until).filter(|_| found.described_routers >= last);
+        let until =
+            (self.summary.torn_until).filter(|_| undescribed(found) <= self.most_undescribed);
+        if until.is_none() {
+            self.most_undescribed = undescribed(found);
+        }
         let until = until.unwrap_or((unix_time() + FEED_DOUBT_TIME).as_secs());
         self.summary.torn_until = is_torn(&self.summary, found).then_some(until);
         self.summary.torn_until > Some(unix_time().as_secs())

@@ -2,7 +2,7 @@
 //!
 //! The evidence for the first is a *witness*: a producer that goes on, has the same node in the same area,
 //! and lacks the route. Only best paths are read, so two producers are known to share a node once one of
-//! its links has passed from one to the other.
+//! its links has passed from one to the other, or routes of it and of another node have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -31,15 +31,22 @@ pub(super) struct Provenance {
     routes: BTreeMap<u64, Told>,
     /// A scope, and two producers that have it, in both orders.
     shared: BTreeSet<(u64, IpAddr, IpAddr)>,
+    /// The scope and the originator of each route that counts.
+    living: BTreeSet<(u64, IpAddr)>,
     /// Those of the routes that count.
     pub(super) originators: BTreeSet<IpAddr>,
     /// The stale routes that do not.
     pub(super) withdrawn: BTreeSet<u64>,
 }
 
+fn teller(route: &Route) -> Option<(u64, IpAddr)> {
+    Some((route.record.as_ref()?.scope, route.originator))
+}
+
 impl Provenance {
     pub(super) fn of(snapshot: &Snapshot, last: Option<&Provenance>) -> Provenance {
         let mut new = Provenance::default();
+        let mut passed = BTreeMap::<[IpAddr; 2], BTreeMap<u64, bool>>::new();
         for (key, route) in &snapshot.routes {
             guard::progress();
             let Some(record) = &route.record else {
@@ -55,8 +62,9 @@ impl Provenance {
                 Statement::Link(remote, _) => Some([record.node.hash(), remote.hash()]),
                 _ => None,
             };
-            if let Some(former) = ends.and(former) {
-                (new.shared).extend([(scope, originator, former), (scope, former, originator)]);
+            if let Some(former) = former {
+                let scopes = passed.entry([originator, former]).or_default();
+                *scopes.entry(scope).or_default() |= ends.is_some();
             }
             let told = Told {
                 scope,
@@ -66,15 +74,21 @@ impl Provenance {
             };
             new.routes.insert(hash, told);
         }
+        for ([a, b], scopes) in passed {
+            // Producers of different areas may both describe their border router.
+            for (&scope, _) in scopes.iter().filter(|it| *it.1 || scopes.len() > 1) {
+                new.shared.extend([(scope, a, b), (scope, b, a)]);
+            }
+        }
         new
     }
 
-    /// Whether one of `living` is known to have the node of that route.
-    fn has_witness(&self, told: &Told, living: &BTreeSet<IpAddr>) -> bool {
+    /// Whether one of `living` is known to have had all routes of that one's node, and still has some.
+    fn has_witness(&self, told: &Told, living: &BTreeSet<(u64, IpAddr)>) -> bool {
         let least = (told.scope, told.originator, IpAddr::from([0; 4]));
         let sharing = (self.shared.range(least..))
             .take_while(|it| (it.0, it.1) == (told.scope, told.originator));
-        (sharing.map(|it| it.2).chain(told.former)).any(|it| living.contains(&it))
+        (sharing.map(|it| it.2).chain(told.former)).any(|it| living.contains(&(told.scope, it)))
     }
 
     /// Removes the long-lived stale routes that one of the `whole` peers has withdrawn, or that were
@@ -87,10 +101,10 @@ impl Provenance {
     ) {
         let is_live = |it: &&Route| it.is_direct && !it.is_stale && whole.contains(&it.source);
         let living = snapshot.routes.values().filter(is_live);
-        let living = BTreeSet::from_iter(living.map(|it| it.originator));
+        let living = BTreeSet::from_iter(living.filter_map(teller));
         snapshot.routes.retain(|key, route| {
             let hash = xxh3_64(key);
-            let is_refuted = |it| match living.contains(&route.originator) {
+            let is_refuted = |it: &Told| match living.contains(&(it.scope, it.originator)) {
                 true => !route.is_direct,
                 false => self.has_witness(it, &living),
             };
@@ -98,7 +112,10 @@ impl Provenance {
                 && (withdrawn.contains(&hash) || self.routes.get(&hash).is_some_and(is_refuted));
             match is_withdrawn {
                 true => self.withdrawn.insert(hash),
-                false => self.originators.insert(route.originator),
+                false => {
+                    self.living.extend(teller(route));
+                    self.originators.insert(route.originator)
+                }
             };
             !is_withdrawn
         });
@@ -117,10 +134,10 @@ impl Provenance {
 
     /// Whether a link out of the `reached` nodes has gone with its producer since the `last` read, and has no witness.
     pub(super) fn lacks_witness(&self, last: &Provenance, reached: &BTreeSet<u64>) -> bool {
-        let living = &self.originators;
+        let living = &self.living;
         last.routes.iter().any(|(hash, it)| {
             (it.ends).is_some_and(|[from, to]| reached.contains(&from) && !reached.contains(&to))
-                && !living.contains(&it.originator)
+                && !self.originators.contains(&it.originator)
                 && !self.routes.contains_key(hash)
                 && !last.withdrawn.contains(hash)
                 && !self.has_witness(it, living)
@@ -129,10 +146,14 @@ impl Provenance {
     }
 }
 
+/// How many routers are reached, and have no Node NLRI.
+pub(super) fn undescribed(summary: &CostSummary) -> u32 {
+    summary.routers - summary.described_routers
+}
+
 /// Whether routers have lost their Node NLRI, and are still reached. No IGP does that, but a table that is
 /// being withdrawn does, unless it goes router by router.
 pub(super) fn is_torn(before: &CostSummary, found: &CostSummary) -> bool {
-    let undescribed = |it: &CostSummary| it.routers - it.described_routers;
     found.described_routers < before.described_routers && undescribed(found) > undescribed(before)
 }
 

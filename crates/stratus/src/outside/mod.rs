@@ -50,6 +50,9 @@ pub(crate) async fn answer(handle: &Handle, relay: &Relay, data_dir: &Path, ask:
             Some((refreshed_at, stream)) => Some((refreshed_at, relay.hold(stream).await)),
             None => None,
         }),
+        Ask::SavedCosts(is_whole) => {
+            postcard::to_stdvec(&saved_costs::read(data_dir, is_whole).await)
+        }
         Ask::Flush => postcard::to_stdvec(&snapshot::flush(handle).await),
     };
     answer.expect("plain values serialise").into()

@@ -48,7 +48,10 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
             let summary = facts
                 .cost_summary()
                 .filter(|it| it.routers > 0 && it.expected.is_none())?;
-            Some((summary.sources.clone(), summary.routers))
+            Some((
+                summary.sources.clone(),
+                summary.routers + summary.other_routers,
+            ))
         });
         if let Some(present) = present.filter(|it| last.as_ref() != Some(it)) {
             let bytes = postcard::to_stdvec(last.insert(present)).expect("plain values serialise");

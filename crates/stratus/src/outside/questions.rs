@@ -19,6 +19,8 @@ pub(crate) enum Ask {
     Flush,
     /// Answered with when the node's saved ROAs were refreshed, and the number of a connection to them.
     OpenSaved,
+    /// Answered with when the node's IGP costs were saved, and if this is true with those too.
+    SavedCosts(bool),
 }
 
 pub(super) const CONNECT_TIME: Duration = Duration::from_secs(5);

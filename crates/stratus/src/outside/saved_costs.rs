@@ -5,6 +5,7 @@
 
 use std::path::Path;
 
+use futures_util::future::join_all;
 use rib::facts::{CostTable, Extent, Roots, columns_of};
 use rib::{Facts, LogIndex};
 use tokio::time::{Instant, sleep};
@@ -12,7 +13,9 @@ use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::producers::look;
+use super::questions::{Ask, Nodes};
 use super::saved::{self, BETWEEN_LOOKS, pause_after};
+use crate::clock::unix_time;
 use crate::handle::Handle;
 use crate::runtime::aside;
 
@@ -28,21 +31,45 @@ fn decode(bytes: &[u8], roots: &Roots) -> Option<CostTable> {
     (table.columns == columns_of(roots)).then_some(table)
 }
 
-/// None unless they were counted from these `roots`.
-pub(super) async fn load(data_dir: &Path, roots: Roots) -> Option<CostTable> {
+/// When this node's were saved, in milliseconds since 1970, and if `is_whole` their bytes.
+pub(super) async fn read(data_dir: &Path, is_whole: bool) -> Option<(u64, Vec<u8>)> {
     let path = data_dir.join(FILE);
-    aside(move || decode(&saved::read(&path).ok()?, &roots)).await?
+    let mut bytes = aside(move || saved::read(&path)).await?.ok()?;
+    let saved_at = u64::from_be_bytes(*bytes.last_chunk()?);
+    bytes.truncate(if is_whole {
+        bytes.len() - size_of::<u64>()
+    } else {
+        0
+    });
+    Some((saved_at, bytes))
 }
 
-/// Completes costs that lack some producer's part with the restored ones among the `facts`, if there are any.
-pub(super) fn fill_gaps(mut table: CostTable, facts: &Facts) -> CostTable {
-    let fits = |it: &CostTable| it.extent == Extent::Restored && it.columns == table.columns;
-    let Some(mut restored) = facts.cost_table().filter(fits) else {
-        table.extent = Extent::Partial;
-        return table;
+/// Of all nodes in service. None unless they were counted from these `roots`.
+pub(super) async fn newest(nodes: &Nodes, data_dir: &Path, roots: &Roots) -> Option<CostTable> {
+    let fetch = async |node: &Option<String>, is_whole| match node {
+        Some(node) => nodes.ask(node, Ask::SavedCosts(is_whole)).await,
+        None => read(data_dir, is_whole).await,
     };
-    restored.rows.append(&mut table.rows);
-    restored
+    let all = Vec::from_iter(nodes.others().await.into_iter().map(Some).chain([None]));
+    let times = join_all(all.iter().map(|it| fetch(it, false))).await;
+    let (_, node) = (times
+        .into_iter()
+        .zip(&all)
+        .filter_map(|it| Some((it.0?.0, it.1))))
+    .max()?;
+    let ((_, bytes), roots) = (fetch(node, true).await?, roots.clone());
+    aside(move || decode(&bytes, &roots)).await?
+}
+
+/// Completes costs that lack some producer's part with the `restored` ones, which lose the prefixes that are back.
+pub(super) fn fill_gaps(mut table: CostTable, restored: Option<&mut CostTable>) -> CostTable {
+    table.extent = Extent::Partial;
+    if let Some(restored) = restored.filter(|it| it.columns == table.columns) {
+        restored.rows.retain(|it, _| !table.rows.contains_key(it));
+        table.rows.extend(restored.rows.clone());
+        table.extent = Extent::Restored;
+    }
+    table
 }
 
 pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
@@ -65,9 +92,10 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
         };
         (seen, is_removed) = (facts.version(), false);
         let save = move || {
-            let bytes = encode(&facts)?;
+            let mut bytes = encode(&facts)?;
             drop(facts);
             let (length, sum) = (bytes.len(), Some(xxh3_64(&bytes)));
+            bytes.extend((unix_time().as_millis() as u64).to_be_bytes());
             (sum != checksum).then(|| (length, sum, saved::write(&folder, FILE, bytes)))
         };
         let Some((length, sum, outcome)) = aside(save).await.flatten() else {
@@ -95,11 +123,17 @@ fn bug_1339_saved_costs_fill_the_gaps_of_partial_ones() {
     facts.set_costs(table(&[(2, 20), (3, 30)]));
     let bytes = encode(&facts).unwrap();
     assert!(decode(&bytes, &vec![(own, vec![address(2)])]).is_none());
-    facts.set_costs(decode(&bytes, &roots).unwrap());
+    let mut restored = decode(&bytes, &roots);
+    facts.set_costs(restored.clone().unwrap());
     assert!(encode(&facts).is_none());
-    let filled = fill_gaps(table(&[(2, 21), (4, 40)]), &facts);
+    let filled = fill_gaps(table(&[(2, 21), (4, 40)]), restored.as_mut());
     assert_eq!(filled.rows, table(&[(2, 21), (3, 30), (4, 40)]).rows);
-    let alone = fill_gaps(table(&[]), &Facts::default());
+    // Bug 1500.
+    assert_eq!(
+        fill_gaps(table(&[]), restored.as_mut()).rows,
+        table(&[(3, 30)]).rows
+    );
+    let alone = fill_gaps(table(&[]), None);
     assert_eq!(
         [filled.extent, alone.extent],
         [Extent::Restored, Extent::Partial]

@@ -314,11 +314,12 @@ fn has_other_routers(old: &Config, new: &Config) -> bool {
     })
 }
 
-/// Whether `track` grows, or a changed import policy gives routes a tracked next hop.
+/// Whether `track` grows, or a changed import policy may give routes a tracked next hop.
 fn tracks_other_next_hops(old: &Config, new: &Config) -> bool {
     let sets_one = |(was, is): (&Group, &Group)| {
         was.import.fingerprint() != is.import.fingerprint()
-            && (is.import.next_hops()).any(|it| new.shortest_igp_route(it).is_some())
+            && ((is.import.next_hops()).any(|it| new.shortest_igp_route(it).is_some())
+                || new.tracks() && was.import.next_hops().next().is_some())
     };
     new.tracks_more_than(old) || Config::groups_across(old, new).any(sets_one)
 }

@@ -89,11 +89,17 @@ impl Topology {
         let is_reached = |node: NodeIndex| from_own[node.index()].is_some();
         let (mut table, mut summary) = (CostTable::default(), CostSummary::default());
         let mut rows = vec![Vec::new(); self.prefixes.len()];
+        let mut others = BTreeSet::new();
         for (number, (location, routers)) in roots.iter().enumerate() {
             let root = (self.first_root(routers, is_reached))
                 .or_else(|| self.root_in_other_instance(&graph, routers, own.1));
             let (address, root) = root.filter(|_| number > 0).unwrap_or(own);
             let distances = self.distances(&graph, root);
+            if !is_reached(root) {
+                others.extend(graph.node_indices().filter(|it| {
+                    distances[it.index()].is_some() && self.nodes[it.index()].is_router()
+                }));
+            }
             for (row, advertisers) in rows.iter_mut().zip(self.prefixes.values()) {
                 guard::progress();
                 let by =
@@ -113,6 +119,7 @@ impl Topology {
         let counts = |&it: &NodeIndex| is_reached(it) && self.nodes[it.index()].is_router();
         summary.routers = graph.node_indices().filter(counts).count() as u32;
         summary.described_routers = self.described.iter().copied().filter(counts).count() as u32;
+        summary.other_routers = others.len() as u32;
         summary.known_routers = self.nodes.iter().filter(|it| it.is_router()).count() as u32;
         Ok((table, summary))
     }

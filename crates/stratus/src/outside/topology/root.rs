@@ -56,13 +56,15 @@ impl Topology {
     pub(in crate::outside) fn is_root_disowned(&self, routers: &[IpAddr]) -> bool {
         let graph = self.graph();
         let parts = Components::new(&graph, &self.nodes);
-        self.own_root(&graph, routers).is_some_and(|(_, root)| {
-            self.links.keys().any(|&(from, to)| {
-                guard::progress();
-                parts.of(from) == parts.of(root)
-                    && parts.size(to) > parts.size(root)
-                    && !self.links.contains_key(&(to, from))
-            })
+        (self.own_root(&graph, routers)).is_some_and(|(_, root)| self.is_disowned(&parts, root))
+    }
+
+    fn is_disowned(&self, parts: &Components, root: NodeIndex) -> bool {
+        self.links.keys().any(|&(from, to)| {
+            guard::progress();
+            parts.of(from) == parts.of(root)
+                && parts.size(to) > parts.size(root)
+                && !self.links.contains_key(&(to, from))
         })
     }
 
@@ -77,6 +79,7 @@ impl Topology {
     }
 
     /// The first of `routers` that reaches another router, in another instance than the reflector's `own` root.
+    /// One whose part a larger one has disowned comes last.
     pub(super) fn root_in_other_instance(
         &self,
         graph: &DiGraph<(), u32>,
@@ -85,8 +88,9 @@ impl Topology {
     ) -> Option<(IpAddr, NodeIndex)> {
         let instance = |it: NodeIndex| self.nodes[it.index()].instance;
         let parts = Components::new(graph, &self.nodes);
-        let mut candidates = self.candidates(routers, |it| parts.size(it)).into_iter();
-        candidates.find(|it| instance(it.1) != instance(own) && parts.size(it.1) > 1)
+        let candidates = self.candidates(routers, |it| parts.size(it)).into_iter();
+        (candidates.filter(|it| instance(it.1) != instance(own) && parts.size(it.1) > 1))
+            .min_by_key(|it| self.is_disowned(&parts, it.1))
     }
 
     /// The owners of these loopbacks in turn, the one with the greatest `reach` first where several tie.
