@@ -65,6 +65,8 @@ impl Inbound<'_> {
 pub struct Port {
     mac: Mac,
     addresses: Vec<IpAddr>,
+    /// In each IP version, the service address that was last given up. Its connections have yet to close.
+    former: Vec<IpAddr>,
     neighbours: Neighbours,
     doors: Doors,
     in_doubt: bool,
@@ -77,6 +79,7 @@ impl Port {
         let mut port = Self {
             mac: layout.mac,
             addresses: Vec::new(),
+            former: Vec::new(),
             neighbours: Neighbours::default(),
             doors: Doors::default(),
             in_doubt: false,
@@ -93,8 +96,23 @@ impl Port {
             self.doors = Doors::default();
             self.answers.clear();
         }
+        for &old in (self.addresses.iter()).filter(|it| !layout.addresses.contains(it)) {
+            self.former.retain(|it| it.is_ipv4() != old.is_ipv4());
+            self.former.push(old);
+        }
+        self.former.retain(|it| !layout.addresses.contains(it));
         self.addresses = layout.addresses;
         self.neighbours.configure(&layout.gateways, layout.on_link);
+    }
+
+    /// The addresses for which it takes segments: the service addresses, and those that they have replaced.
+    pub fn destinations(&self) -> Vec<IpAddr> {
+        [&self.addresses[..], &self.former].concat()
+    }
+
+    fn takes(&self, Packet { segment, .. }: &Packet<'_>) -> bool {
+        let dst = segment.dst.ip();
+        self.addresses.contains(&dst) || self.former.contains(&dst) && !segment.is_syn()
     }
 
     /// Pins the gateways that have a MAC here, and frees the others. It follows each new layout.
@@ -176,9 +194,9 @@ impl Port {
         let is_for_us = |hop: Hop| hop.to == self.mac && hop.from != self.mac;
         let arrival = Arrival::parse(frame).filter(|it| is_carried || is_for_us(it.hop))?;
         let datagram = Datagram::parse(&arrival)?;
-        let ip::Header { dst, protocol, .. } = datagram.header;
-        (protocol == ip::TCP && self.addresses.contains(&dst))
+        (datagram.header.protocol == ip::TCP)
             .then(|| Packet::parse(datagram, arrival.hop))?
+            .filter(|it| self.takes(it))
     }
 
     fn sort<'a>(&mut self, arrival: &Arrival<'a>, hop: Hop, now: Instant) -> Option<Inbound<'a>> {
@@ -193,8 +211,9 @@ impl Port {
         let datagram = Datagram::parse(arrival)?;
         let ip::Header { dst, protocol, .. } = datagram.header;
         let for_us = to == self.mac && self.addresses.contains(&dst);
-        if protocol == ip::TCP && for_us {
-            return Packet::parse(datagram, arrival.hop).map(Inbound::Tcp);
+        if protocol == ip::TCP && to == self.mac {
+            let packet = Packet::parse(datagram, arrival.hop);
+            return packet.filter(|it| self.takes(it)).map(Inbound::Tcp);
         }
         if protocol != icmp::protocol(dst) || !datagram.checksum_holds() {
             return None;

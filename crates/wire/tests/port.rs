@@ -458,3 +458,25 @@ proptest! {
         drain(&mut node, now);
     }
 }
+
+#[test]
+fn bug_433_a_replaced_service_address_takes_no_syn_but_other_segments() {
+    let (now, mut node) = (Instant::now(), node(NODE));
+    let (old, peer) = (service()[0], gateways()[0]);
+    let mut is_taken = |address: [u8; 4], flags| {
+        node.set_layout(Layout {
+            mac: NODE,
+            addresses: vec![address.into()],
+            gateways: gateways(),
+            on_link: Vec::new(),
+        });
+        let segment = Transmit {
+            flags,
+            ..transmit(peer, old, 0)
+        };
+        let frames = send(&mut informed_router(now), segment, None, now);
+        packet(&mut node, &frames[0]).is_some()
+    };
+    assert!(is_taken([10, 9, 9, 1], Flags::ACK) && !is_taken([10, 9, 9, 1], Flags::SYN));
+    assert!(!is_taken([10, 9, 9, 2], Flags::ACK));
+}

@@ -95,7 +95,7 @@ impl Rules {
         let connected = spec.flows().map(|(flow, _)| flow.remote.ip().into());
         let slots = (0..SLOTS as u16).map(SlotId);
         Rules {
-            services: config.router.addresses.clone(),
+            services: forwarding_table.addresses().to_vec(),
             gateways: gateways.iter().map(|it| (*it, pinned(it))).collect(),
             noisy: spec.noisy.clone(),
             probe_mark: spec.probe_mark,
@@ -304,11 +304,11 @@ impl Rules {
     /// Fills the cells, given a segment of one family with the place of its header in X.
     fn examine(&self, ranges: &Ranges, seed: u32) -> Code {
         let (source_at, length) = if ranges.is_ipv4 { (12, 4) } else { (8, 16) };
-        let service = self
-            .services
-            .iter()
-            .find(|it| it.is_ipv4() == ranges.is_ipv4);
-        let for_us = service.map(|&it| if_all(is_in(it.into(), source_at + length), skip(1)));
+        let services = (self.services.iter()).filter(|it| it.is_ipv4() == ranges.is_ipv4);
+        let drop_others = services.fold(Queue::Dropped.pick(), |rest, &it| {
+            let is_for_us = is_in(it.into(), source_at + length);
+            [if_all(is_for_us, skip(rest.len())), rest].concat()
+        });
         let source = || {
             (source_at..source_at + length)
                 .step_by(4)
@@ -350,7 +350,7 @@ impl Rules {
             .concat()
         };
         [
-            [for_us.unwrap_or_default(), Queue::Dropped.pick()].concat(),
+            drop_others,
             [op(BPF_LD | BPF_W | BPF_IND, 0), store(PORTS)].concat(),
             // BMP has a socket of its own.
             [

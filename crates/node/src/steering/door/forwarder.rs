@@ -76,7 +76,12 @@ pub struct ForwardingTable {
 }
 
 impl ForwardingTable {
-    pub(super) fn new(interface: Interface, view: &View, bypass: Bypass) -> ForwardingTable {
+    pub(super) fn new(
+        interface: Interface,
+        port: &wire::Port,
+        view: &View,
+        bypass: Bypass,
+    ) -> ForwardingTable {
         let owner_of = |slot| {
             let owner = view.slot(slot).owner;
             let is_other = owner != view.me && view.config.steering.mode == Mode::Link;
@@ -89,7 +94,7 @@ impl ForwardingTable {
         };
         ForwardingTable {
             interface,
-            addresses: view.config.router.addresses.clone(),
+            addresses: port.destinations(),
             nodes: view.map.nodes.values().map(|node| Mac(node.mac)).collect(),
             owners: view::all_slots().map(owner_of).collect(),
             epochs: view.map.slots.iter().map(|slot| slot.epoch).collect(),
@@ -101,6 +106,11 @@ impl ForwardingTable {
     /// Where the frames of `slot` are forwarded to, if they are.
     pub fn owner(&self, slot: SlotId) -> Option<Mac> {
         *self.owners.get(usize::from(slot.0))?
+    }
+
+    /// Those whose segments are taken.
+    pub fn addresses(&self) -> &[IpAddr] {
+        &self.addresses
     }
 
     /// The MACs of all nodes.

@@ -113,7 +113,10 @@ impl Door {
         self.port
             .hold_doors(held.map(|(door, _)| door).collect(), now);
         let bypass = self.forwarder.forwarding_table.bypass.clone();
-        (self.forwarder).follow(ForwardingTable::new(interface, view, bypass), now)
+        (self.forwarder).follow(
+            ForwardingTable::new(interface, &self.port, view, bypass),
+            now,
+        )
     }
 
     /// Has the packets for these nodes, and of stalled peers, carried over the nodes' own links.
@@ -125,7 +128,10 @@ impl Door {
         let is_change = bypass != self.forwarder.forwarding_table.bypass;
         if is_change {
             let interface = self.forwarding_table().interface;
-            (self.forwarder).follow(ForwardingTable::new(interface, view, bypass), now);
+            (self.forwarder).follow(
+                ForwardingTable::new(interface, &self.port, view, bypass),
+                now,
+            );
         }
         is_change
     }
