@@ -1,5 +1,7 @@
 # Bug 433: when the service address changed, a peer that had anything left to read got no Cease
 
+Fixed in part.
+
 **Who found it.** A tester of the clients.
 
 **How it showed.** A new `router.addresses` was applied while clients read their tables. Idle ones got their Cease at once. The others got nothing more, and a TCP reset after 30 s (O18, O37).
@@ -12,6 +14,6 @@
 
 **The cost.** Up to twelve more instructions in the filter.
 
-**What is left.** The old address is no longer announced or answered for, so this lasts only while the router keeps its ARP or neighbour entry, and not at all in `routed` mode. There, disable the peers before the change.
+**What is left.** The old address is no longer announced or answered for, so this lasts only while the router keeps its ARP or neighbour entry, and not at all in `routed` mode (`FLAGS=--racks=3`), where the route is withdrawn. There, disable the peers before the change.
 
 **Not chosen.** To reset such connections at once would shorten the wait, but could overtake the Cease of a peer that gets it.
