@@ -26,7 +26,7 @@ IPv6 should not be affected, as a redirect must name a link-local next hop, and 
 The router can redirect the peer's next segment before it has dropped the failed node's route, and that node cannot undo it. With `HOW=kill` that is a race, which one run of three lost. With `HOW=pause` the route stays until BFD fails, and both runs lost the session.
 
 **The fix.** A host takes a redirect only from its present first hop, so a survivor sends it in the failed node's name. A node by which peers of its own subnet come in tells the others its address and that subnet, once a second.
-When such a peer is silent while that node is out of service, the session's owner sends the redirect through the fabric, naming that node's router. A host that was not redirected ignores it.
+When such a peer is silent while that node has any fault, the session's owner sends the redirect through the fabric, naming that node's router. A host that was not redirected ignores it.
 
 **The tests.** The case with `HOW=kill` and with `HOW=pause`.
 

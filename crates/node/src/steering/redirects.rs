@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::NodeId;
+use cluster::{NodeId, Role};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -58,14 +58,14 @@ impl Redirects {
         self.subnets.retain(|it, _| view.map.nodes.contains_key(it));
     }
 
-    /// The addresses of the failed nodes to which a silent `peer` may have been redirected, each with one of its routers.
+    /// The addresses of the faulty nodes to which a silent `peer` may have been redirected, each with one of its routers.
     pub(super) fn dead_ends(&self, peer: IpAddr, view: &View) -> Vec<[IpAddr; 2]> {
         let mut all = Vec::new();
         for node in &view.config.nodes {
             let id = NodeId::of(&node.name);
             if let Some(Subnet { own, hosts }) = self.subnets.get(&id)
                 && hosts.contains(&peer)
-                && view.map.tenure(id).is_none()
+                && view.map.role(id) != Role::Full
             {
                 let routers = node.gateways.iter().filter(|it| hosts.contains(*it));
                 all.extend(routers.map(|&router| [*own, router]));
