@@ -38,3 +38,5 @@ With one slow reader on each of a few threads, 400,000 routes were acknowledged 
 
 **No fix for the first point.** One TCP reset withdraws a whole table, and P3 allows 30 s to tell every client. A cluster whose processors or links need longer for that cannot do it, whatever it acknowledges.
 The other two points could be mended only by stopping input for good while clients are behind, which any client's policy could then cause. They were not tried.
+
+`END=1 TERMS=600 flood_outruns_export.py` shows the first point, and is expected to fail. Its control passes.

@@ -6,11 +6,13 @@ that needs about a minute to send all clients one table. They must have it 30 s 
 acknowledged.
 
 CONTROL=1: the policies are short.
+END=1: a second feed has longer paths, and the first then hangs up. That leaves no ACK to hold back.
 """
 
 import fcntl
 import os
 import random
+import socket
 import termios
 import time
 
@@ -34,17 +36,37 @@ def groups():
     return text
 
 
+def table_of(feed, length=1):
+    path = [feed.asn] * length
+    return b"".join(
+        update(feed.attributes(path=[*path, 100_000 + at]), b"".join(it[1] for it in keys(at, TOGETHER)))
+        for at in range(0, ROUTES, TOGETHER)
+    )
+
+
+def send(feed, table):
+    feed.send(table)
+    assert wait_for(lambda: fcntl.ioctl(feed.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), 400), "input stands still"
+
+
+def check_end(feed, clients):
+    backup = Peer("198.18.1.2", ipv6=False, keep=False)
+    table = table_of(backup, 2)
+    send(backup, table)
+    time.sleep(3)
+    wanted = min(it.received for it in clients) + len(table)
+    feed.socket.shutdown(socket.SHUT_RDWR)
+    is_in_time = wait_for(lambda: all(it.received >= wanted for it in clients), 30)
+    return ["clients lacked routes 30 s after a session's end"] * (not is_in_time)
+
+
 def check(lab):
     feed = Peer("198.18.1.1", ipv6=False, keep=False)
     clients = [Peer(f"198.19.0.{n + 1}", ipv6=False, keep=False) for n in range(CLIENTS)]
     time.sleep(2)
-    table = b"".join(
-        update(feed.attributes(path=[feed.asn, 100_000 + at]), b"".join(it[1] for it in keys(at, TOGETHER)))
-        for at in range(0, ROUTES, TOGETHER)
-    )
+    table = table_of(feed)
     began = time.monotonic()
-    feed.send(table)
-    assert wait_for(lambda: fcntl.ioctl(feed.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), 400), "input stands still"
+    send(feed, table)
     quiet = time.monotonic()
     # Each UPDATE gains a LOCAL_PREF.
     wanted = len(table) + 7 * ROUTES // TOGETHER
@@ -52,6 +74,8 @@ def check(lab):
     wait_for(lambda: all(it.received >= wanted for it in clients), 150)
     late = time.monotonic() - quiet
     print(f"acknowledged after {quiet - began:.1f} s with {percent}% exported, and the rest took {late:.1f} s")
+    if os.environ.get("END") == "1":
+        return check_end(feed, clients)
     ended = [f"the session of {it.address} ended: {it.ended}" for it in [feed, *clients] if it.ended]
     return ended + [f"clients lacked routes for {late:.0f} s after input was quiet"] * (late > 30)
 
