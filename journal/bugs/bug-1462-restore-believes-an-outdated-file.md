@@ -4,8 +4,12 @@
 
 **How it showed.** It took an address that a node had left, if the file had no `id`, or if it was a `second_address`. The command says which addresses it uses.
 
-**The cause.** `refuse_outdated` needs the backup's id in the file, and the history lists only former values of `address`.
+**The cause.** `refuse_outdated` needs the backup's id in the file, and knew only former values of `address`.
 
-**The fix.** Not tried. To delete the `id` is what 0.2.0 tells the operator whose node has moved back, so that must keep working. Former second addresses would need a new field on disk.
+**The fix.** Former second addresses are read from the history's texts. A file without an `id` is still believed: to delete that is what 0.2.0 tells the operator whose node has moved back. A second reader suggests a flag for that, which was not tried.
 
-**The test.** The case `restore_believes_an_outdated_file.py`, also with `HOW=second`, which is expected to fail.
+**The test.** The case `restore_believes_an_outdated_file.py`, which passes with `HOW=second`, and is expected to fail without.
+
+**The cost.** None.
+
+**Wrong guesses.** That former second addresses need a new field on disk.

@@ -339,6 +339,15 @@ pub fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
     history.former
 }
 
+/// The same with their second addresses, as far as the texts that are kept go back. Present ones may be among them.
+pub fn earlier_addresses(settings: &Settings) -> Vec<config::NodeAddresses> {
+    let earlier = History::decode(&settings.history).earlier;
+    let each = earlier
+        .iter()
+        .filter_map(|(_, text)| config::addresses_of(text));
+    each.flatten().collect()
+}
+
 /// Their text, or the one before if that awaits confirmation.
 pub fn confirmed_text(settings: &Settings) -> String {
     let history = History::decode(&settings.history);

@@ -16,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 use cluster::{ClusterId, DiskFile};
 use config::{Config, NodeAddresses};
 use control::addresses::moved_since;
-use control::history::{begin_history, former_nodes};
+use control::history::{begin_history, earlier_addresses, former_nodes};
 use control::recovery::carry_on;
 use serde::Serialize;
 
@@ -291,15 +291,28 @@ fn refuse_outdated(file: &str, moved: &[NodeAddresses], backup: &DiskFile) -> an
     let in_file = config::identity_of(file)?;
     let is_same_cluster = in_file.is_some() && in_file == backup.cluster();
     let former = former_nodes(backup.settings());
-    for (name, saved) in config::nodes_of(&backup.settings().text).unwrap_or_default() {
-        let Some(&NodeAddresses { address, .. }) = moved.iter().find(|it| it.name == name) else {
+    let earlier = earlier_addresses(backup.settings());
+    for saved in config::addresses_of(&backup.settings().text).unwrap_or_default() {
+        let name = &saved.name;
+        let Some(node) = moved.iter().find(|it| is_same_cluster && it.name == *name) else {
             continue;
         };
-        ensure!(
-            !is_same_cluster || address == saved || !former.contains(&(name.clone(), address)),
-            "the file has {name} at {address}, but the backup shows that it has since moved to \
-             {saved}; correct the file, or if {name} has moved back, delete the file's `id`"
-        );
+        let has_left_first =
+            node.address != saved.address && former.contains(&(name.clone(), node.address));
+        let has_left_second = node.second_address != saved.second_address
+            && (earlier.iter())
+                .any(|it| it.name == *name && it.second_address == node.second_address);
+        let first = has_left_first.then_some((node.address, saved.address));
+        let second = node
+            .second_address
+            .zip(saved.second_address)
+            .filter(|_| has_left_second);
+        if let Some((address, saved)) = first.or(second) {
+            bail!(
+                "the file has {name} at {address}, but the backup shows that it has since moved to \
+                 {saved}; correct the file, or if {name} has moved back, delete the file's `id`"
+            );
+        }
     }
     Ok(())
 }
