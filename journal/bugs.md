@@ -315,7 +315,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 306 | [a node waited for the hold time of a session that had long ended](bugs/bug-306-ended-session-keeps-node-running.md) | mended |
 | 307 | [a peer that went down in a failover kept its routes for two and a half Restart Times](bugs/bug-307-restart-time-runs-slow.md) | mended |
 | 308 | [a Cease behind a backlog was dropped at a reset](bugs/bug-308-cease-behind-a-backlog.md) | mended |
-| 309 | [a Cease that was sent during a failover was lost](bugs/bug-309-cease-in-a-takeover.md) | a [limit](../docs/guarantees.md#limits) |
+| 309 | [a Cease that was sent during a failover was lost](bugs/bug-309-cease-in-a-takeover.md) | **open in part** |
 | 310 | [after a node's restart, peers of a capped range that have left cannot return](bugs/bug-310-capped-range-after-restart.md) | mended |
 | 311 | [one well-formed extended community from eBGP crashed GoBGP clients](bugs/bug-311-gobgp-crashes-on-a-community.md) | mended |
 | 312 | [a state machine error lacked the type of the unexpected message](bugs/bug-312-fsm-error-lacks-its-type.md) | mended |
@@ -425,7 +425,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 416 | [a forged reset took the Cease from a peer that was disabled in a takeover](bugs/bug-416-far-reset-displaces-a-cease.md) | mended |
 | 417 | [removed machines with old images passed a member over, and founded a rival](bugs/bug-417-old-images-pass-a-member-over.md) | mended |
 | 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bugs/bug-418-missing-goes-with-its-keeper.md) | mended |
-| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bugs/bug-419-zones-set-while-a-node-is-away.md) | **open in part** |
+| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bugs/bug-419-zones-set-while-a-node-is-away.md) | mended |
 | 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bugs/bug-420-lost-reviews-starve-markers.md) | mended |
 | 421 | [`events --follow` did not say that a node had fallen silent](bugs/bug-421-follower-misses-a-silent-node.md) | mended |
 | 422 | [a lone survivor said that a change was on a majority of the disks](bugs/bug-422-lone-survivor-claims-most-disks.md) | mended |
@@ -439,20 +439,20 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 430 | [an error quoted a password that stood on the line after its key](bugs/bug-430-wrapped-password-in-an-error.md) | mended |
 | 431 | [a rollback forgot its dry run just after an upgrade, and across a restore](bugs/bug-431-dry-run-before-the-id-is-forgotten.md) | mended |
 | 432 | [a file that removes one node and adds another in a new zone passes the memory check](bugs/bug-432-swap-into-a-new-zone.md) | mended |
-| 433 | [when the service address changes, a peer that has anything left to read gets no Cease](bugs/bug-433-new-address-loses-the-cease.md) | **open** |
+| 433 | [when the service address changes, a peer that has anything left to read gets no Cease](bugs/bug-433-new-address-loses-the-cease.md) | **open in part** |
 | 434 | [the only rack that gets the peers' packets can be drained, if no probe sees the others' fault](bugs/bug-434-drain-to-racks-on-trial.md) | **open in part** |
 | 435 | [one change of export policy took nodes past their budget, if many slow clients waited for End-of-RIB](bugs/bug-435-reviews-pass-the-budget.md) | mended |
 | 436 | [after one change of both import and export, End-of-RIB lacked routes that the new rules allow](bugs/bug-436-end-of-rib-follows-old-version.md) | mended |
 | 437 | [an end marker does not wait for very many prefixes whose best paths are quarantined](bugs/bug-437-marker-precedes-many-quarantined.md) | mended |
 | 438 | [detoured sessions share 10 MB/s for each node, so tables are wrong long after 30 s](bugs/bug-438-detoured-clients-starve.md) | mended |
-| 439 | [sessions end while a drained node is the only one that reaches the peers](bugs/bug-439-drained-node-is-the-only-way.md) | **open in part** |
+| 439 | [sessions end while a drained node is the only one that reaches the peers](bugs/bug-439-drained-node-is-the-only-way.md) | mended; see 1541 and 1542 |
 | 440 | [a link that loses some flows ends each session whose three copies are behind it](bugs/bug-440-standbys-share-a-lossy-trunk.md) | mended |
 | 441 | [while the only IPv6 peer is silent, a failing node is not damped](bugs/bug-441-silent-peer-lifts-the-damping.md) | **open** |
 | 442 | [a spare founded a rival with a new node that was started early](bugs/bug-442-early-node-and-spare-found-a-rival.md) | mended |
 | 443 | [two new nodes that had been tried as a pair founded a rival](bugs/bug-443-tried-new-nodes-found-a-rival.md) | mended |
 | 444 | [with many locations that send all paths, one prefix with many equal paths had every node taken out](bugs/bug-444-many-locations-take-nodes-out.md) | mended |
 | 445 | [a flood of hidden routes takes nodes past their memory budget, beside many slow clients](bugs/bug-445-hidden-flood-passes-the-budget.md) | mended |
-| 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bugs/bug-446-trial-ends-at-once-beside-a-drain.md) | **open** |
+| 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bugs/bug-446-trial-ends-at-once-beside-a-drain.md) | mended |
 | 447 | [two idle spares kept a cluster of two down](bugs/bug-447-idle-spares-keep-a-pair-down.md) | mended |
 | 448 | [an old certificate that was put back for a moment lost the retired key](bugs/bug-448-reverted-certificate-loses-the-retired-key.md) | mended |
 | 449 | [a dump to an appending descriptor emptied its file](bugs/bug-449-failed-dump-empties-an-appended-file.md) | mended |
@@ -480,7 +480,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 475 | [IP fragments were dropped](bugs/bug-475-fragments.md) | mended |
 | 476 | [frames that a NIC had merged were lost](bugs/bug-476-merged-frames.md) | mended |
 | 477 | [a death among 19,000 clients on one thread ends sessions](many-sessions.md) | open |
-| 690 | [among over 5,000 peers, a few flows that one port drops are taken for dead peers](many-sessions.md) | open |
+| 690 | [among over 5,000 peers, a few flows that one port drops are taken for dead peers](bugs/bug-690-one-flow-in-a-crowd.md) | open |
 | 478 | [copies of the best path crowded out the backup](bugs/bug-478-copies-crowd-out-backup.md) | mended |
 | 479 | [a peer with a Restart Time of 0 was refused as a collision](bugs/bug-479-restart-time-zero.md) | mended |
 | 480 | [under a hold time of 9 s, KEEPALIVEs come more often than once a second](bugs/bug-480-keepalives-too-often.md) | a [deviation](../docs/standards.md#deviations) |
@@ -493,7 +493,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 545 | [slow readers were closed for the chunks that silent clients kept](bugs/bug-545-silent-clients-pin-more-than-they-owe.md) | mended |
 | 546 | [a new copy dropped the passes that a takeover added](bugs/bug-546-joiner-drops-a-members-passes.md) | mended |
 | 540 | [IPv6 fragments were never reassembled](bugs/bug-540-ipv6-fragments-are-misread.md) | mended |
-| 542 | [clients are behind for over 30 s after crowded routes have churned](bugs/bug-542-late-after-crowded-routes.md) | open |
+| 542 | [clients are behind for over 30 s after crowded routes have churned](bugs/bug-542-late-after-crowded-routes.md) | **open in part** |
 | 541 | [`config diff` added the old IGP costs to AIGP](bugs/bug-541-preview-keeps-old-costs-in-aigp.md) | mended |
 | 495 | [a last copy that had skipped part of the log ended its sessions](bugs/bug-495-last-copy-replaces-its-table.md) | **open in part** |
 | 496 | [a cached step repeated the withdrawal of a route that had moved](bugs/bug-496-cached-withdrawal-of-a-moved-route.md) | mended |
@@ -513,7 +513,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 613 | [`import` dropped all that followed FRR's SRv6 block](bugs/bug-613-import-drops-what-follows-srv6.md) | mended |
 | 614 | [an imported limit counted more routes, without a word](bugs/bug-614-imported-limit-counts-more.md) | mended |
 | 615 | [NO_LLGR from import policy was ignored](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
-| 616 | [under `routed`, a node that hears late can fail live peers' BFD](bugs/bug-616-slow-rack-fails-bfd.md) | **open** |
+| 616 | [under `routed`, a node that hears late can fail live peers' BFD](bugs/bug-616-slow-rack-fails-bfd.md) | mended |
 | 620 | [many floods of costly routes kept a bystander's changes waiting for a minute](bugs/bug-620-many-costly-floods.md) | mended |
 | 621 | [without a majority, `cluster stop` did not reset the members of a stream](bugs/bug-621-stop-misses-members.md) | mended |
 | 622 | [a node exited if one thread stalled while it copied the Loc-RIB](bugs/bug-622-starting-node-fills-a-mailbox.md) | mended |
@@ -534,7 +534,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 741 | [a node that is suspended for one cut loses its sessions to further cuts](bugs/bug-741-suspension-in-a-chain-of-cuts.md) | mended |
 | 742 | [stalled clients were closed on a budget that carried them in 0.1](bugs/bug-742-stalled-clients-take-more-memory.md) | mended |
 | 743 | [200 peers behind a long import policy wait over 10 s for their ACKs](bugs/bug-743-refused-noise-closes-windows.md) | mended |
-| 770 | [healthy nodes lost their ingress addresses in joins across machines](own-hardware.md#what-else-the-network-showed) | **open** |
+| 770 | [healthy nodes lost their ingress addresses in joins across machines](bugs/bug-770-ingress-leaves-a-healthy-node.md) | **open** |
 | 800 | [a restore or a rollback brought back ports on which no node listened](bugs/bug-800-old-ports-come-back.md) | mended |
 | 801 | [`config diff` said that an equal file may lack versions](bugs/bug-801-equal-file-may-lack-versions.md) | mended |
 | 802 | [`doctor` on a silent cluster claimed the speaking one's address](bugs/bug-802-doctor-on-a-silent-cluster.md) | mended |
@@ -549,7 +549,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
 | 871 | [a byte order mark became part of a password](operators-check.md#files-as-people-save-them) | mended |
 | 880 | [two programs with different heartbeats had one protocol version](last-check-of-0.2.md#after-the-pings-the-vpls-blocks-and-the-faster-searches) | mended |
-| 881 | [a removal is still refused after a partition has healed](last-check-of-0.2.md#the-final-program) | **open** |
+| 881 | [a removal is still refused after a partition has healed](bugs/bug-881-backoff-passes-for-a-fault.md) | mended |
 | 900 | [a minority answered a membership with routes that the majority had withdrawn](bugs/bug-900-minority-answers-a-membership.md) | mended |
 | 901 | [clients that read at once get duplicates while others lag](bugs/bug-901-prompt-clients-get-duplicates.md) | mended |
 | 902 | [single changes do not overtake a slow client's table](bugs/bug-902-changes-wait-for-a-slow-table.md) | mended |
@@ -724,14 +724,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1071 | [one flowspec rule reset FRR clients every two seconds](bugs/bug-1071-path-ids-in-flowspec.md) | mended |
 | 1072 | [a valid flowspec rule reset FRR](bugs/bug-1072-valid-flowspec-rule-resets-frr.md) | **open** |
 | 1073 | [a reflected default membership crashed GoBGP](bugs/bug-1073-reflected-default-ends-gobgp.md) | **open** |
-| 1074 | [a peer in a node's subnet followed a redirect to that node](bugs/bug-1074-peer-in-the-rack-follows-a-redirect.md) | **open** |
+| 1074 | [a peer in a node's subnet followed a redirect to that node](bugs/bug-1074-peer-in-the-rack-follows-a-redirect.md) | mended |
 | 1075 | [a rolling restart outran the fabric](bugs/bug-1075-rolling-restart-outruns-the-fabric.md) | mended |
 | 1076 | [a signed peer without a hold timer could never return](bugs/bug-1076-signed-peer-without-hold-timer-never-returns.md) | mended |
 | 1077 | [an interface that was deleted and created again ended the node](bugs/bug-1077-interface-made-anew.md) | mended |
 | 1078 | [long keys of withdrawn routes take every node past its budget](bugs/bug-1078-withdrawn-long-keys.md) | mended |
 | 1079 | [some hung threads are noticed late](bugs/bug-1079-hung-thread-is-noticed-late.md) | **open** |
 | 1080 | [a first path that failed in one direction lost a node](bugs/bug-1080-first-path-blocked-outbound.md) | mended |
-| 1081 | [beside slow clients, a restarted node takes minutes to rejoin](bugs/bug-1081-slow-rejoin-beside-slow-clients.md) | **open in part** |
+| 1081 | [beside slow clients, a restarted node takes minutes to rejoin](bugs/bug-1081-slow-rejoin-beside-slow-clients.md) | mended |
 | 1100 | [new memberships keep End-of-RIB away](bugs/bug-1100-memberships-keep-end-of-rib-away.md) | mended |
 | 1101 | [a change of AIGP repeats routes on eBGP](bugs/bug-1101-aigp-change-repeats-routes.md) | mended |
 | 1102 | [a fifth filter of route targets waits for the whole first table](bugs/bug-1102-fifth-filter-waits.md) | mended |
@@ -816,14 +816,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1235 | [an owner that was cut off told its former peers that BFD was down](bugs/bug-1235-cut-off-owner-says-bfd-is-down.md) | mended |
 | 1250 | [after a restart, the first producer's part of the IGP withdrew the others' routes](bugs/bug-1250-late-producer-withdraws-routes.md) | mended |
 | 1251 | [a late RPKI cache had kept routes replaced by worse ones](bugs/bug-1251-late-cache-replaces-kept-routes.md) | mended |
-| 1252 | [late costs sent clients to a dead PE](bugs/bug-1252-late-costs-send-clients-to-a-dead-pe.md) | **open** |
+| 1252 | [late costs sent clients to a dead PE](bugs/bug-1252-late-costs-send-clients-to-a-dead-pe.md) | mended |
 | 1253 | [a silent address hid the other addresses of a cache](bugs/bug-1253-dead-address-hides-a-cache.md) | mended |
-| 1254 | [a location in a second IGP instance gets no costs](bugs/bug-1254-location-in-another-instance.md) | **open** |
+| 1254 | [a location in a second IGP instance got no costs](bugs/bug-1254-location-in-another-instance.md) | mended |
 | 1255 | [graceful restart crashes GoBGP with EVPN](bugs/bug-1255-lost-cluster-crashes-gobgp.md) | **open** |
 | 1256 | [FRR drops flowspec rules when the cluster is lost](bugs/bug-1256-frr-drops-flowspec-in-a-restart.md) | **open** |
 | 1257 | [producers that returned in turn withdrew the last area's routes](bugs/bug-1257-feeds-that-return-in-turn.md) | mended |
 | 1258 | [a restarted producer withdrew its area](bugs/bug-1258-restarted-producer-withdraws-its-area.md) | mended |
-| 1259 | [a change of ROAs delays new IGP costs](bugs/bug-1259-new-roas-keep-a-dead-pe.md) | **open** |
+| 1259 | [a change of ROAs delayed new IGP costs](bugs/bug-1259-new-roas-keep-a-dead-pe.md) | mended |
 | 1270 | [clients that could not return passed the loss guard](bugs/bug-1270-locked-out-clients-pass-the-loss-guard.md) | mended |
 | 1271 | [filtering a BGP-LS producer passed the loss guard](bugs/bug-1271-filtered-topology-passes-the-loss-guard.md) | mended |
 | 1272 | [a rollback after a restore brought back the former machines' gateways](bugs/bug-1272-rollback-brings-old-gateways.md) | mended |
@@ -846,38 +846,114 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1333 | [a flapping producer kept a dead site in use](bugs/bug-1333-flapping-producer-keeps-a-dead-site.md) | mended |
 | 1334 | [the dead root of a large site froze the costs for good](bugs/bug-1334-dead-root-of-a-large-site.md) | mended |
 | 1335 | [without graceful restart, no producer was awaited](bugs/bug-1335-restart-awaits-no-plain-producer.md) | mended |
-| 1336 | [areas of one or two routers leave with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | **open** |
+| 1336 | [areas of one or two routers left with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | **open** |
 | 1337 | [the manual's advice did not keep GoBGP from crashing](bugs/bug-1337-gobgp-crashes-despite-the-advice.md) | mended |
 | 1338 | [discarding the BGP-LS attribute passed the loss guard](bugs/bug-1338-stripped-metrics-pass-the-loss-guard.md) | mended |
-| 1339 | [partial costs replace kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | **open** |
+| 1339 | [partial costs replaced kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | mended |
 | 1340 | [a second lost producer got only the rest of the first one's time](bugs/bug-1340-second-lost-feed-gets-no-wait.md) | mended |
 | 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | **open** |
-| 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | **open** |
+| 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | mended |
 | 1347 | [a growing feed held a rebooted router](bugs/bug-1347-growing-feed-holds-a-rebooted-router.md) | mended |
-| 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | **open** |
-| 1349 | [our AdminDown ends the routes that BIRD has kept](bugs/bug-1349-admin-down-ends-kept-routes.md) | **open** |
-| 1350 | [a second crash forgets that BFD was up](bugs/bug-1350-second-crash-forgets-that-bfd-was-up.md) | **open** |
+| 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | mended |
+| 1349 | [our AdminDown ends the routes that BIRD has kept](bugs/bug-1349-admin-down-ends-kept-routes.md) | mended |
+| 1350 | [a second crash forgets that BFD was up](bugs/bug-1350-second-crash-forgets-that-bfd-was-up.md) | mended |
 | 1351 | [another outage's source kept End-of-RIB away](bugs/bug-1351-other-outage-keeps-end-of-rib-away.md) | mended |
 | 1360 | [a MAC that many tenants use was withdrawn before its new route](bugs/bug-1360-mac-of-many-tenants.md) | mended |
 | 1361 | [a site's target parted a moved prefix from its old route](bugs/bug-1361-sites-target-parts-a-moved-route.md) | mended |
 | 1362 | [a target that all VPNs share scattered them](bugs/bug-1362-shared-target-scatters-vpns.md) | mended |
-| 1370 | [a rollback believes a replaced machine](bugs/bug-1370-rollback-believes-a-replaced-machine.md) | **open** |
-| 1371 | [a rollback brings back the old gateways of `[steering]`](bugs/bug-1371-rollback-brings-old-common-gateways.md) | **open** |
+| 1370 | [a rollback believed a replaced machine](bugs/bug-1370-rollback-believes-a-replaced-machine.md) | mended |
+| 1371 | [a rollback brought back the old gateways of `[steering]`](bugs/bug-1371-rollback-brings-old-common-gateways.md) | mended |
 | 1372 | [`import` refused every BIRD reflector of VPN routes](bugs/bug-1372-import-refuses-every-bird-vpn-reflector.md) | mended |
 | 1373 | [an imported `summary-only` let the specifics out](bugs/bug-1373-imported-summary-only-lets-specifics-out.md) | mended |
 | 1374 | [one failover let a second cluster form](bugs/bug-1374-one-failover-lets-a-forgotten-shadow-form.md) | mended |
-| 1375 | [a takeover without the command is not audited](bugs/bug-1375-takeover-without-the-command-is-not-audited.md) | **open** |
-| 1385 | [a stop that was already waiting outruns the fabric](bugs/bug-1385-waiting-stop-outruns-the-fabric.md) | **open** |
-| 1386 | [a pause lost a peer's AdminDown](bugs/bug-1386-pause-loses-a-peers-admin-down.md) | **open** |
-| 1387 | [a cut-off ingress node says that BFD is down](bugs/bug-1387-cut-off-ingress-says-bfd-is-down.md) | **open** |
+| 1375 | [a takeover without the command was not audited](bugs/bug-1375-takeover-without-the-command-is-not-audited.md) | mended |
+| 1385 | [a stop that was already waiting outran the fabric](bugs/bug-1385-waiting-stop-outruns-the-fabric.md) | mended |
+| 1386 | [a pause lost a peer's AdminDown](bugs/bug-1386-pause-loses-a-peers-admin-down.md) | mended |
+| 1387 | [a cut-off ingress node says that BFD is down](bugs/bug-1387-cut-off-ingress-says-bfd-is-down.md) | mended |
 | 1395 | [a cache that no policy used held routes back](bugs/bug-1395-unused-cache-holds-all-routes.md) | mended |
 | 1396 | [an old list of producers turned tracking off](bugs/bug-1396-old-producers-turn-tracking-off.md) | mended |
 | 1397 | [a removed producer was still awaited](bugs/bug-1397-removed-producer-is-still-awaited.md) | mended |
 | 1398 | [feeds that returned in turn got no wait](bugs/bug-1398-feeds-that-return-in-turn-get-no-wait.md) | mended |
 | 1399 | [partial costs let an unreachable next hop pass the loss guard](bugs/bug-1399-partial-costs-let-a-bad-next-hop-pass.md) | mended |
 | 1400 | [an old list of producers stopped a hand-over](bugs/bug-1400-old-producers-stop-a-hand-over.md) | mended |
-| 1401 | [the end of another outage ends kept routes](bugs/bug-1401-anothers-outage-ends-kept-routes.md) | **open** |
-| 1402 | [missing costs pass the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | **open** |
+| 1401 | [the end of another outage ends kept routes](bugs/bug-1401-anothers-outage-ends-kept-routes.md) | mended |
+| 1402 | [missing costs passed the loss guard](bugs/bug-1402-missing-costs-pass-the-loss-guard.md) | mended |
 | 1405 | [a client with Restart State was sent routes too soon](bugs/bug-1405-young-client-gets-routes-too-soon.md) | mended |
+| 1410 | [a VPN route's former home parted it from the route that it replaced](bugs/bug-1410-former-home-parts-a-moved-route.md) | mended |
+| 1411 | [a small table's own load passed for a burst](bugs/bug-1411-load-passes-for-a-burst.md) | mended |
+| 1412 | [a slow client's own small changes kept another family's burst waiting](bugs/bug-1412-own-changes-keep-a-burst-waiting.md) | mended |
+| 1420 | [new `routers` priced the old configuration](bugs/bug-1420-new-routers-price-the-old-configuration.md) | mended |
+| 1421 | [the first `routers` sent every client to the far exit](bugs/bug-1421-first-routers-send-the-far-exit.md) | mended |
+| 1422 | [`diff` said that a peer loses 18446744073709551615 prefixes](bugs/bug-1422-diff-loses-minus-one-membership.md) | mended |
+| 1423 | [a new writer gave a new location the costs of `[igp]`](bugs/bug-1423-new-writer-prices-a-new-location-wrongly.md) | mended |
+| 1424 | [a new root in a smaller IGP lost its routers' routes](bugs/bug-1424-new-root-in-a-smaller-igp.md) | mended |
+| 1435 | [`import` made an interval of a class of characters](bugs/bug-1435-imported-brackets-become-an-interval.md) | mended |
+| 1436 | [an old FRR file lost its eBGP routes](bugs/bug-1436-imported-old-frr-file-rejects-ebgp.md) | mended |
+| 1437 | [an empty prefix list rejected every route](bugs/bug-1437-imported-empty-prefix-list-rejects-everything.md) | mended |
+| 1438 | [lines that bgpd ignores came alive](bugs/bug-1438-imported-lines-that-bgpd-ignores-come-alive.md) | mended |
+| 1439 | [`remove-private-AS` kept AS 65535](bugs/bug-1439-imported-remove-private-as-keeps-65535.md) | mended |
+| 1440 | [an imported `bgp_path.last` was never 0](bugs/bug-1440-imported-origin-as-is-never-0.md) | mended |
+| 1441 | [a path mask counted an AS_SET once](bugs/bug-1441-imported-path-mask-counts-a-set-once.md) | mended |
+| 1442 | [a function without a last `return` was false](bugs/bug-1442-imported-function-without-a-return-is-false.md) | mended |
+| 1443 | [a function saw its caller's names](bugs/bug-1443-imported-function-sees-its-callers-names.md) | mended |
+| 1444 | [a next hop of the other IP version was skipped](bugs/bug-1444-imported-next-hop-of-the-other-version-is-skipped.md) | mended |
+| 1445 | [an imported BIRD file let martians through](bugs/bug-1445-imported-bird-lets-martians-through.md) | mended |
+| 1446 | [a listen range made clients external](bugs/bug-1446-imported-listen-range-makes-clients-external.md) | mended |
+| 1447 | [`0.0.0.0/0 ge 0` matched everything](bugs/bug-1447-imported-ge-0-matches-everything.md) | mended |
+| 1448 | [imported lists lacked the old routers' faults](bugs/bug-1448-imported-lists-lack-the-routers-faults.md) | mended |
+| 1449 | [Junos's `walkup` vanished](bugs/bug-1449-imported-junos-walkup-is-dropped.md) | mended |
+| 1450 | [a hand-over from 0.2.0 ignored the second path](bugs/bug-1450-hand-over-from-0-2-0-ignores-the-second-path.md) | mended |
+| 1451 | [going back to 0.2.0 revives old facts](bugs/bug-1451-going-back-to-0-2-0-revives-old-facts.md) | **open** |
+| 1452 | [a rollback to other zones closed idle feeds](bugs/bug-1452-rollback-to-zones-closes-idle-feeds.md) | mended |
+| 1453 | [a rollback brought back old second addresses](bugs/bug-1453-rollback-brings-old-second-addresses.md) | mended |
+| 1454 | [a bench's disk brought its ROAs](bugs/bug-1454-bench-disk-brings-its-roas.md) | mended |
+| 1455 | [a failed `apply` was in force on nearly full disks](bugs/bug-1455-failed-apply-is-in-force-on-nearly-full-disks.md) | mended |
+| 1456 | [a hung node loses events silently](bugs/bug-1456-hung-node-loses-events-silently.md) | **open** |
+| 1457 | [a takeover applies a new `tcp_mss`](bugs/bug-1457-takeover-applies-a-new-tcp-mss.md) | **open** |
+| 1458 | [the preview missed a like path](bugs/bug-1458-preview-misses-a-like-path.md) | mended |
+| 1459 | [a broken password showed its tail](bugs/bug-1459-broken-password-shows-its-tail.md) | mended |
+| 1460 | [names reached the terminal raw](bugs/bug-1460-names-reach-the-terminal-raw.md) | mended |
+| 1461 | [a cut of the segment with peers on both sides ended one side's sessions](bugs/bug-1461-trunk-cut-with-peers-on-both-sides.md) | **open** |
+| 1462 | [a restore believes an outdated file](bugs/bug-1462-restore-believes-an-outdated-file.md) | **open** |
+| 1470 | [the wait for ROAs holds other changes back](bugs/bug-1470-roas-hold-other-changes-back.md) | **open** |
+| 1490 | [0 switched an option of BIRD on](bugs/bug-1490-imported-zero-switches-an-option-on.md) | mended |
+| 1491 | [`compare` is blind to an EVPN gateway](bugs/bug-1491-compare-is-blind-to-an-evpn-gateway.md) | **open** |
+| 1492 | [`compare` was blind to routes that Stratus refuses](bugs/bug-1492-compare-is-blind-to-routes-that-stratus-refuses.md) | mended |
+| 1493 | [`compare` blamed policy for a client's memberships](bugs/bug-1493-compare-blames-policy-for-a-clients-memberships.md) | mended |
+| 1494 | [BIRD's second VPN table joined the first](bugs/bug-1494-imported-second-vpn-table-joins-the-first.md) | mended |
+| 1495 | [a community of the wrong kind let routes in](bugs/bug-1495-imported-type-error-lets-routes-in.md) | mended |
+| 1496 | [GoBGP kept SR policies that were withdrawn together](bugs/bug-1496-packed-sr-policies.md) | mended |
+| 1497 | [`compare` minded a repeated route target](bugs/bug-1497-compare-minds-a-repeated-target.md) | mended |
+| 1498 | [GoBGP cannot read path ids in VPLS, SR policy or BGP-LS](bugs/bug-1498-path-ids-that-gobgp-cannot-read.md) | **open** |
+| 1500 | [saved costs kept a dead PE](bugs/bug-1500-saved-costs-keep-a-dead-pe.md) | mended |
+| 1501 | [a dead designated router had no witness](bugs/bug-1501-dead-designated-router-has-no-witness.md) | mended |
+| 1502 | [a former producer refuted a living area](bugs/bug-1502-former-producer-refutes-a-living-area.md) | mended |
+| 1503 | [one node's old costs overruled LOCAL_PREF](bugs/bug-1503-old-saved-costs-overrule-local-pref.md) | mended |
+| 1504 | [a flapping router prolonged the wait for a torn table](bugs/bug-1504-flapping-router-prolongs-a-torn-table.md) | mended |
+| 1505 | [a second instance's producer was not awaited](bugs/bug-1505-second-instance-is-not-awaited.md) | mended |
+| 1506 | [a dead site stayed the root in a second instance](bugs/bug-1506-dead-site-roots-a-second-instance.md) | mended |
+| 1507 | [a dropped next-hop rewrite passed the loss guard](bugs/bug-1507-dropped-next-hop-passes-the-loss-guard.md) | mended |
+| 1510 | [a restarting client's End-of-RIB outran the table](bugs/bug-1510-excused-client-outruns-the-table.md) | mended |
+| 1511 | [a former home still came before a sibling with the same lowest target](bugs/bug-1511-former-home-beats-a-sibling.md) | mended |
+| 1512 | [a burst of 200 waited for a slow table, although one of 600 did not](bugs/bug-1512-smaller-burst-waits.md) | mended |
+| 1513 | [a source that was shut down keeps its routes](bugs/bug-1513-shut-down-source-keeps-its-routes.md) | **open** |
+| 1514 | [a burst from before a session took half of its ranges](bugs/bug-1514-old-burst-takes-ranges.md) | mended |
+| 1515 | [a failover loses the deadline of BFD that was up](bugs/bug-1515-failover-loses-the-bfd-deadline.md) | **open** |
+| 1520 | [a version with a suffix opened eBGP](bugs/bug-1520-imported-git-version-opens-ebgp.md) | mended |
+| 1521 | [`compare` hid VPN routes that a client had asked for](bugs/bug-1521-compare-hides-vpn-routes-that-a-client-asked-for.md) | mended |
+| 1522 | [a rollback in a cut kept mistyped second addresses](bugs/bug-1522-rollback-in-a-cut-keeps-mistyped-second-addresses.md) | mended |
+| 1523 | [a failed `apply` was in force beside reserved blocks](bugs/bug-1523-failed-apply-is-in-force-beside-reserved-blocks.md) | mended |
+| 1524 | [a rollback past an unconfirmed change closed idle feeds](bugs/bug-1524-rollback-past-a-trial-closes-idle-feeds.md) | mended |
+| 1525 | [a restore on a bench's disk kept its ROAs](bugs/bug-1525-restore-on-a-bench-disk-keeps-its-roas.md) | mended |
+| 1526 | [a next hop under a family test was not listed](bugs/bug-1526-imported-next-hop-under-a-family-test-is-not-listed.md) | mended |
+| 1527 | [a labelled table joined `master4`](bugs/bug-1527-imported-labelled-table-joins-master4.md) | mended |
+| 1528 | [labelled routes left `master4`](bugs/bug-1528-imported-labelled-routes-leave-master4.md) | mended |
+| 1529 | [an imported BIRD file let IPv6 martians through](bugs/bug-1529-imported-bird-lets-ipv6-martians-through.md) | mended |
+| 1530 | [`compare` forgot a refused path](bugs/bug-1530-compare-forgets-a-refused-path.md) | mended |
+| 1531 | [a rollback brought back the old site's pin](bugs/bug-1531-rollback-brings-the-old-sites-pin.md) | mended |
+| 1532 | [a broken password with a quote showed its tail](bugs/bug-1532-broken-password-with-a-quote-shows-its-tail.md) | mended |
+| 1540 | [a redirect outlived a node's dead port](bugs/bug-1540-redirect-outlives-a-dead-port.md) | mended |
+| 1541 | [a drained node that alone passes TCP is no last resort](bugs/bug-1541-drained-node-alone-passes-tcp.md) | **open** |
+| 1542 | [under `routed`, a drained node whose rack alone reaches the spine is no last resort](bugs/bug-1542-drained-rack-is-the-only-way.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -365,3 +365,20 @@ Second readers read these, and did not run them.
 | `rival_stops`, and recoveries with `--with` | Only the set-up. | Accepted |
 | The tutorial's peer over its limit | It needs `--allow-loss` since bug 1270. | None |
 | `repeats_under_attack.py` | It no longer exits with 2 for the findings of bug 497, which has its own row. | None |
+
+A second reader has since accepted the tutorial. In `repeats_under_attack.py` the reader found panics and time-outs excused too, which exit with 2 again.
+
+## With protocol 17
+
+| test | change | second reader |
+| --- | --- | --- |
+| `an_as_set_is_one_item_of_birds_path_mask` | It allows the listed line of bug 1441, and no other. | Accepted |
+| `what_is_left_out_is_listed_…` | It expects the line of bug 1439. | Accepted |
+| `birds_tests_of_a_prefix_hold_in_birds_families` | Its labelled channel has a table of its own, as bug 1528 lists a shared one. | None |
+| `a_filter_ends_with_rt_constrain` | The peer holds our default membership, which the preview did not count (bug 1422). | READER |
+| The case of bug 1491 | It was made to pass if the report names the gateway. | Refused, so it is restored and the bug is open. |
+| `table()` in `migration.py` | It excused repeated communities and empty segments. | Weaker, so it now excuses only the old reflector. |
+| `old_reflector` there | It waits 60 s for a starved BIRD or FRR to start, not 10. | Accepted |
+| Two forecasts of a new zone | They expected a refusal for a third zone, which fits since bug 419's fix, and now ask that of a second. | Accepted |
+| `routes_that_return_from_other_origins_keep_their_positions` | It asserted the forgetting of bug 903. | Accepted |
+| `hung_thread_is_noticed_late.py` | It no longer passes when the manual's row changes. | Accepted |

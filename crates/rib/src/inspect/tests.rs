@@ -418,7 +418,8 @@ fn a_loss_is_excused_only_if_the_peers_own_path_wins_and_leaves_no_other_to_send
 fn a_filter_ends_with_rt_constrain() {
     let keys = ["families = ['vpnv4', 'rt-constrain']", "passive = true"];
     let counts = vpn_counts(keys, [2, 2]);
-    assert_eq!((counts.before, counts.gained), (0, 1));
+    // It held only our default membership.
+    assert_eq!((counts.before, counts.lost, counts.gained), (1, 1, 1));
 }
 
 #[test]
