@@ -955,5 +955,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1540 | [a redirect outlived a node's dead port](bugs/bug-1540-redirect-outlives-a-dead-port.md) | mended |
 | 1541 | [a drained node that alone passes TCP is no last resort](bugs/bug-1541-drained-node-alone-passes-tcp.md) | **open** |
 | 1542 | [under `routed`, a drained node whose rack alone reaches the spine is no last resort](bugs/bug-1542-drained-rack-is-the-only-way.md) | **open** |
+| 1550 | [a replaced passive peer was dialled late](bugs/bug-1550-replaced-passive-peer-is-dialled-late.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

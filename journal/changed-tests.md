@@ -374,8 +374,9 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | --- | --- | --- |
 | `an_as_set_is_one_item_of_birds_path_mask` | It allows the listed line of bug 1441, and no other. | Accepted |
 | `what_is_left_out_is_listed_…` | It expects the line of bug 1439. | Accepted |
-| `birds_tests_of_a_prefix_hold_in_birds_families` | Its labelled channel has a table of its own, as bug 1528 lists a shared one. | None |
-| `a_filter_ends_with_rt_constrain` | The peer holds our default membership, which the preview did not count (bug 1422). | READER |
+| `birds_tests_of_a_prefix_hold_in_birds_families` | Its labelled channel has a table of its own, as bug 1528 lists a shared one. | Accepted |
+| The scenario `migrate` | It expects the line of bug 1439. | Accepted |
+| `a_filter_ends_with_rt_constrain`, `vpn_reflector.py` | The peer holds our default membership, which the preview did not count (bug 1422). | Accepted |
 | The case of bug 1491 | It was made to pass if the report names the gateway. | Refused, so it is restored and the bug is open. |
 | `table()` in `migration.py` | It excused repeated communities and empty segments. | Weaker, so it now excuses only the old reflector. |
 | `old_reflector` there | It waits 60 s for a starved BIRD or FRR to start, not 10. | Accepted |

@@ -27,6 +27,6 @@ It gets probes again once it has been heard, and one after 51 s, 102 s and so on
 **What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, by ill luck in the second before a router's own first probe, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
 The deployment guide says so, and `nor_is_a_gateway_that_ignores_the_alias_probed_for` is expected to fail.
 
-**A later attempt, for `on_link` peers.** While a peer's MAC is known and nobody disputes it, no answer is needed, so it is now asked from the alias. Probes remain for an unknown or disputed MAC, and after 60 s of silence, 120 s and so on. The test is `bug_285_a_silent_peer_on_the_link_is_seldom_probed_for`; it was not tried against a real host's check. The cost is that a silent replacement which ignores the alias is found that much later.
+We looked again for a small correction, and tried none. The alias cannot replace probes where it goes unanswered. `on_link` peers would each need the gateways' test of whether it is answered.
 
-The rest cannot be fixed on our side. A request that every host answers has the sender 0.0.0.0, which is a probe, or an address of the segment. A node may have none of its own, and a service address would move the router's entry to each node that asks. A gateway must be asked all the time, as its answers test the link.
+**A further attempt** asked [silent `on_link` peers from the alias](../../experiments/alias-for-silent-peers.patch) too. It was undone, as it caused [bug 1550](bug-1550-replaced-passive-peer-is-dialled-late.md).

@@ -15,7 +15,7 @@ A round mixes some of ACTIONS, one of which is a fault, and then previews and ap
   R6           a second cluster that is given only the final inputs sends the same tables
 
 How it has been seen to fail: SPOIL=input|gap|answer|diff|afresh falsifies one side of B3, G9, A6, C9 or R6.
-Release 0.2.0 fails seed 1, by bug 1029. KNOWN=1 also draws what bugs 1420, 1422 and 1423 break.
+Release 0.2.0 fails seed 1, by bug 1029.
 
 DO and WITHOUT choose among ACTIONS, and FAULTS among those and `restart-all`, by SIGTERM.
 NODES (3), SIZE (1, times 90 prefixes), PAD (600 bytes), PATH_IDS (2), MORE_PEERS (0),
@@ -79,7 +79,7 @@ PATH_IDS, MORE_PEERS = int(ENV("PATH_IDS", "2")), int(ENV("MORE_PEERS", "0"))
 ACTIONS = ["routes", "members", "roas", "igp", "change", "leave", "refresh", "stall", "fault", "reset", "storm", "resend", "relay"]
 DO = [it for it in ENV("DO", " ".join(ACTIONS)).split() if it not in ENV("WITHOUT", "").split()]
 FAULTS = {"kill": "restart", "crash": "restart", "pause": "resume", "partition": "heal", "drain": "undrain", "term": "restart", "cut": "heal", "delay": "heal"}
-SPOIL, KNOWN = ENV("SPOIL"), ENV("KNOWN")
+SPOIL = ENV("SPOIL")
 FAMILIES = [V4, V6, VPN, VPN6, LU, EVPN]
 LONG_LIVED = [it for it in FAMILIES + [RTC] if dice.random() < 0.8] or [V4]
 ROUTERS, TARGETS, ORIGINS = range(1, 7), range(1, 5), [7, 8, 64600]
@@ -674,15 +674,10 @@ class World:
         for it in configs:
             self.apply(it, *["--no-wait"] * (it is not configs[-1]))
 
-    def next_config(self, meets_fault=False):
+    def next_config(self):
         config = copy.deepcopy(self.config)
         for _ in range(dice.choice([1, 2, 3, 6, 10])):
             edit(config)
-        for old, new in zip(places(self.config), places(config)):
-            if "routers" in old and "routers" in new and not KNOWN:
-                new["routers"] = old["routers"]
-            elif "routers" in new and meets_fault and not KNOWN:
-                del new["routers"]
         return config
 
     def end_a_session(self, config):
@@ -765,7 +760,7 @@ class World:
             before = [len(it.log) for it in peers]
             if wrong := differences(tables(), due):
                 peer, key = wrong[0]
-                held, paths = peer.table.get(key, {}).values(), [f"{it.peer.address} {brief(it.a)}" for it in model.rank(key)] if key in model.paths else []
+                held, paths = list(peer.table.get(key, {}).values()), [f"{it.peer.address} {brief(it.a)}" for it in model.rank(key)] if key in model.paths else []
                 text = f"{len(wrong)} wrong; {peer.address} holds of {show(key)} {list(map(brief, held))}\n  and not {list(map(brief, due[peer].get(key, ())))}"
                 return promise, "\n    ".join([text, *paths]), peer, key
             if lacking := [it.address for it in peers if it.up and (it.refreshing or it.asked or set(it.families) - set(it.ends))]:
@@ -848,7 +843,7 @@ class World:
                     self.change_igp()
                 elif action == "change":
                     # The last may be a way back.
-                    configs = [self.next_config("fault" in doing), self.next_config(), dice.choice([self.config, self.next_config()])]
+                    configs = [self.next_config(), self.next_config(), dice.choice([self.config, self.next_config()])]
                     helpers.append(background(self.apply_in_haste, configs if "storm" in doing else configs[:1]))
                 elif action == "return" and may_return:
                     self.come_back(may_return.pop(dice.randrange(len(may_return))))
@@ -898,7 +893,7 @@ class World:
         busy = set(some(ALL_KEYS, 0.3))
         for it in some([self.change_roas, self.change_igp], 0.5):
             it()
-        helper = background(self.apply, self.next_config(True) if chance(0.6) else self.config)
+        helper = background(self.apply, self.next_config() if chance(0.6) else self.config)
         for _ in range(12):
             for peer in (it for it in peers if it.up and it not in doomed):
                 self.churn(peer, busy)
@@ -932,7 +927,7 @@ class World:
         return peer.forget(peer.names())
 
     def foretold_round(self, with_fault):
-        old, config = self.begin(), self.next_config(with_fault)
+        old, config = self.begin(), self.next_config()
         ended = "reset" in DO and chance(0.35) and self.end_a_session(config)
         done = record.cli(self.lab, "--json", "config", "diff", self.file(old[0] if SPOIL == "diff" else config), node=self.node())
         assert done.returncode == 0, done.stderr
@@ -955,8 +950,6 @@ class World:
         for peer, new in exact().items():
             was = before[peer]
             real = {"gained": new.keys() - was.keys(), "lost": was.keys() - new.keys(), "changed": {it for it in was.keys() & new.keys() if was[it] != new[it]}}
-            if peer is ended and ("rt_constrain" in old[0]["peer"][peer.n]) != ("rt_constrain" in config["peer"][peer.n]) and not KNOWN:
-                continue
             said = foretold.get(peer.address, dict.fromkeys(real, 0))
             counts["foretold"] += sum(map(len, real.values()))
             if any(said[name] != len(keys) for name, keys in real.items()):

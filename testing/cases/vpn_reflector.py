@@ -99,13 +99,13 @@ def check(lab):
     says(["10.0.1.0", "none of its route targets"], "show", "route", "--to", pe.address, "--refused")
     says(["rt-constrain:as=65000,target=rt:65000:256/88"], "show", "route", "--from", pe.address, "--all")
 
-    # The table loses route 2, and route 1 gets a target that the PE has asked for.
+    # The table loses route 2, and route 1 gets a target that the PE has asked for. The PE also holds our default membership.
     changed = pathlib.Path(lab.files, "changed.toml")
     text = pathlib.Path(lab.files, "stratus.toml").read_text()
     changed.write_text(text.replace("[group.edges]", "[group.edges]\nimport = 'new'") + NEW_POLICY)
     effects = lab.ask("config", "diff", str(changed))["effects"]["peers"]
     counts = {it["address"]: [it[kind] for kind in ("before", "lost", "changed", "gained")] for it in effects}
-    expect(f"`config diff` counts {counts}", lambda: counts == {pe.address: [3, 1, 0, 1], core.address: [5, 1, 1, 0]}, 0)
+    expect(f"`config diff` counts {counts}", lambda: counts == {pe.address: [4, 1, 0, 1], core.address: [5, 1, 1, 0]}, 0)
 
     pe.hang_up(True)
     pe = connect(pe.address, restart=30, restarted=True)

@@ -9,8 +9,6 @@
 //! An IPv4 gateway is asked with ARP probes, which every router answers. But one that stops answering
 //! may be checking its address, and a probe would take that from it. So it is asked from an alias for as
 //! long as it answers those. Two probes follow a question that it misses, to show whether it still does.
-//! So might a silent peer on the link be. While its MAC is known and undisputed, no answer is needed,
-//! so it is asked from the alias whether or not it answers those.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -37,9 +35,7 @@ const EVENT_GAP: Duration = Duration::from_secs(1);
 const PEER_RETRY: Duration = Duration::from_secs(2);
 /// It is long because there may be thousands, and each question is a broadcast.
 const PEER_REFRESH: Duration = Duration::from_secs(30);
-/// A peer that has been asked in vain for so long gets a probe after all. The wait then doubles.
-const PEER_PROBED_AFTER: Duration = Duration::from_secs(60);
-/// A peer's MAC gives way to another after so many probes. The last may have had no time to be answered.
+/// A peer's MAC gives way to another after so many questions. The last may have had no time to be answered.
 const REPLACED_AFTER: u8 = 2;
 
 /// What an ARP or neighbour discovery message says: `address` is at `mac`, and perhaps a question.
@@ -83,35 +79,24 @@ struct Entry {
     /// `None` if we have never asked.
     ask_at: Option<Instant>,
     asked_at: Option<Instant>,
-    /// For a peer: the probes since a question was promptly answered from `mac`.
+    /// For a peer: the questions since one was promptly answered from `mac`.
     unanswered: u8,
-    /// Another MAC has claimed its address since then.
-    is_disputed: bool,
-    /// When it was first asked since it was last heard, and for how long it must be silent for the next probe.
-    silence: Option<(Instant, Duration)>,
-    /// The last question was no probe.
-    was_spared: bool,
 }
 
 impl Entry {
     /// Whether to ask now, in which case the time of the next question is set.
-    fn take_question(&mut self, is_ipv4: bool, now: Instant) -> bool {
+    fn take_question(&mut self, now: Instant) -> bool {
         let due = self.ask_at.is_none_or(|at| now >= at);
         if due {
             self.asked_at = Some(now);
-            let (since, patience) = self.silence.get_or_insert((now, PEER_PROBED_AFTER));
-            let is_overdue = now >= *since + *patience;
-            if is_overdue {
-                *patience = (now - *since) * 2;
-            }
-            self.was_spared = is_ipv4 && self.mac.is_some() && !self.is_disputed && !is_overdue;
-            self.unanswered = self.unanswered.saturating_add((!self.was_spared).into());
-            let gap = match self.mac {
-                Some(_) if self.was_spared => PEER_REFRESH,
-                Some(_) => PEER_RETRY,
-                None => RETRY * 2,
-            };
-            self.ask_at = Some(now + gap);
+            self.unanswered = self.unanswered.saturating_add(1);
+            self.ask_at = Some(
+                now + if self.mac.is_some() {
+                    PEER_RETRY
+                } else {
+                    RETRY * 2
+                },
+            );
         }
         due
     }
@@ -266,8 +251,6 @@ impl Neighbours {
             if entry.mac.is_none() || is_answer || is_rival && entry.unanswered >= REPLACED_AFTER {
                 (entry.mac, entry.unanswered) = (Some(mac), 0);
             }
-            entry.is_disputed = is_rival || entry.is_disputed && !is_answer;
-            entry.silence = None;
             match is_rival {
                 true => self.doubt(address, now),
                 false => entry.ask_at = Some(now + PEER_REFRESH),
@@ -298,12 +281,7 @@ impl Neighbours {
             self.make_room();
         }
         let entry = self.peers.entry(peer).or_default();
-        (entry.mac, entry.take_question(peer.is_ipv4(), now))
-    }
-
-    /// Whether the question that [`Self::route`] has just asked for is to come from the alias.
-    pub(crate) fn spares(&self, peer: IpAddr) -> bool {
-        self.peers.get(&peer).is_some_and(|it| it.was_spared)
+        (entry.mac, entry.take_question(now))
     }
 
     /// Frees half the table at once, so that the scan is rare: first those who never answered,
@@ -457,23 +435,6 @@ mod tests {
             (!is_from_alias).then(|| answer(gateway, mac))
         });
         assert!(probes(100, &|_| None) >= 99);
-    }
-
-    #[test]
-    fn bug_285_a_silent_peer_on_the_link_is_seldom_probed_for() {
-        let (start, peer) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
-        let mut neighbours = Neighbours::default();
-        neighbours.configure(&[], vec!["10.0.0.0/8".parse().unwrap()]);
-        neighbours.learn(answer(peer, Mac([2; 6])), start);
-        let is_probed = |&second: &u64| {
-            let now = start + Duration::from_secs(second);
-            neighbours.doubt(peer, now);
-            neighbours.route(peer, now).1 && !neighbours.spares(peer)
-        };
-        assert_eq!(
-            Vec::from_iter((100..400).filter(is_probed)),
-            [160, 220, 340]
-        );
     }
 
     /// What is left of bug 285.

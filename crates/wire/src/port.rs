@@ -409,7 +409,7 @@ impl Port {
     fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Outgoing>, now: Instant) -> Option<Hop> {
         let (next_hop, ask) = self.neighbours.route(peer, now);
         if ask {
-            out.push_back(self.question(peer, self.neighbours.spares(peer)).into());
+            out.push_back(self.question(peer).into());
         }
         next_hop.map(|mac| self.hop_to(mac))
     }
@@ -418,9 +418,8 @@ impl Port {
         Hop { from: self.mac, to }
     }
 
-    fn question(&self, target: IpAddr, is_from_alias: bool) -> Frame {
+    fn question(&self, target: IpAddr) -> Frame {
         match target {
-            IpAddr::V4(target) if is_from_alias => arp::request_from_alias(self.mac, target),
             IpAddr::V4(target) => arp::probe(self.mac, target),
             IpAddr::V6(target) => ndp::probe(self.mac, target),
         }
@@ -441,7 +440,10 @@ impl Port {
     /// which claim nothing.
     pub fn poll_question(&mut self, now: Instant) -> Option<Frame> {
         let (gateway, mac, is_from_alias) = self.neighbours.poll_question(now)?;
-        let probe = self.question(gateway, is_from_alias);
+        let probe = match gateway {
+            IpAddr::V4(gateway) if is_from_alias => arp::request_from_alias(self.mac, gateway),
+            _ => self.question(gateway),
+        };
         Some(match mac {
             Some(mac) => Frame::readdressed(&probe.head, self.hop_to(mac)),
             None => probe,

@@ -232,7 +232,8 @@ impl Run<'_> {
             &import,
             true,
             &[
-                "Peers and ranges: 3. Statements that were not imported: 3.",
+                "Peers and ranges: 3. Statements that were not imported: 4.",
+                "counts AS 65535 as private",
                 "removes private numbers only afterwards",
                 "weight 7",
                 "default-originate",
