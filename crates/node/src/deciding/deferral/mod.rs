@@ -156,9 +156,7 @@ impl Deferral {
     }
 
     pub(super) fn handle_connection(&mut self, peer: IpAddr) {
-        for outage in &mut self.outages.all {
-            outage.note_life(peer, Duration::ZERO);
-        }
+        partial::note_connection(&mut self.outages, peer);
     }
 
     pub(super) fn handle_senders(&mut self, slot: SlotId, senders: Senders) {

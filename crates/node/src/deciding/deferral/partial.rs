@@ -1,7 +1,8 @@
 //! For how long a peer's End-of-RIB waits for the sources that an [outage](super::outages) cut off with it.
 //!
 //! It waits for `deferral_time`, but not for an idle source. That may be dead, and then P3 leaves 30 s for
-//! ending its routes at the client. A source is idle while its table does not grow and it opens no connection.
+//! ending its routes at the client. A source is idle while its table does not grow, and in the first
+//! minute only if it opens no connection either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -16,6 +17,18 @@ use crate::view::View;
 
 /// We dial a source four times or more in this time.
 const LONGEST_IDLE: Duration = Duration::from_secs(24);
+/// After an error, BIRD by default accepts connections and closes them for so long. It does the same for a session that is shut down.
+const IDLE_HOLD_TIME: Duration = Duration::from_secs(60);
+
+/// A connection that leads to no session is a sign of life only while the source may be in its idle hold time.
+/// That begins with the end of the outage at the latest.
+pub(super) fn note_connection(outages: &mut Outages, source: IpAddr) {
+    for outage in &mut outages.all {
+        if outage.longest_wait() < IDLE_HOLD_TIME {
+            outage.note_life(source, Duration::ZERO);
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Sources<'a> {

@@ -387,10 +387,10 @@ impl Node {
     }
 }
 
-/// Bug 1345.
+/// Bugs 1345 and 1513.
 #[test]
-fn a_source_is_awaited_while_it_takes_connections_but_only_for_the_deferral_time() {
-    for (answers_s, due_s) in [(60, 79), (300, 180)] {
+fn a_source_is_awaited_while_it_takes_connections_but_only_for_its_idle_hold_time() {
+    for (answers_s, due_s) in [(30, 49), (60, 79), (300, 79)] {
         let mut node = Node::after_outage_of(&[PEER, CLIENT]);
         node.connect(CLIENT, None);
         let due = (0..300).find(|second| {
