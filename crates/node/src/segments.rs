@@ -132,10 +132,14 @@ pub(crate) fn tcp_settings(password: Option<&[u8]>, mtu: u16) -> tcp::Settings {
     tcp::Settings { mtu, signed }
 }
 
-/// The MTU for a peer's connection: the link's, unless its group has a `tcp_mss`.
+/// The MTU for a peer's new connection.
 pub(crate) fn mtu_for(peer: &Peer, address: IpAddr, link_mtu: u16) -> u16 {
+    mtu_within(peer.group.tcp_mss, address, link_mtu)
+}
+
+pub(crate) fn mtu_within(tcp_mss: Option<u16>, address: IpAddr, link_mtu: u16) -> u16 {
     let capped = |mss: u16| link_mtu.min(mss.saturating_add(tcp::header_bytes(address)));
-    peer.group.tcp_mss.map_or(link_mtu, capped)
+    tcp_mss.map_or(link_mtu, capped)
 }
 
 pub(crate) fn layout(mac: Mac, gateways: Vec<IpAddr>, config: &Config) -> Layout {

@@ -332,5 +332,6 @@ fn origin(tcp: tcp::Opened, dialed: bool, is_restarting: bool, view: &View) -> O
         open,
         terms,
         password: password(peer).map(Arc::from),
+        tcp_mss: peer.group.tcp_mss,
     })
 }

@@ -634,3 +634,28 @@ fn a_peer_that_leaves_bytes_unacknowledged_is_cut_off_whatever_its_hold_time() {
         assert!(cluster.owner.silence(cluster.now) > Some(Duration::from_secs(3)));
     }
 }
+
+/// Bug 1457.
+#[test]
+fn a_successor_keeps_the_tcp_mss_that_the_connection_was_opened_under() {
+    use super::tests::{CONFIG, taken_over};
+    let text = CONFIG.replace("role = 'client'", "role = 'client', tcp_mss = 600");
+    let (config, now) = (Config::parse(&text).unwrap(), Instant::now());
+    let mss = |it| {
+        (Session::resume(it, &config, 1500, now)
+            .transport
+            .tcp
+            .stats())
+        .mss
+    };
+    for (opened_under, expected) in [(None, 1460), (Some(1000), 1000)] {
+        let mut replica = taken_over(Vec::new(), now).replica;
+        replica.origin.tcp_mss = opened_under;
+        let mut portable = replica.to_portable(0);
+        let read = |it: &_| Replica::from_portable(SessionId(2), it, &config).unwrap();
+        assert_eq!([replica, read(&portable)].map(mss), [expected; 2]);
+        // As release 0.2.0 sends it.
+        portable.connection.as_mut().unwrap().configured_mss = None;
+        assert_eq!(mss(read(&portable)), 600);
+    }
+}

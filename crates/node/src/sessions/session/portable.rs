@@ -96,6 +96,7 @@ impl Replica {
             open: _,
             terms: _,
             password,
+            tcp_mss,
         } = &self.origin;
         let &tcp::Opened {
             local,
@@ -118,6 +119,7 @@ impl Replica {
             local_isn,
             remote_isn,
             remote_mss: remote_mss.into(),
+            configured_mss: Some(tcp_mss.unwrap_or(0).into()),
             local_scale: local_scale.into(),
             remote_scale: remote_scale.into(),
             sack,
@@ -223,7 +225,13 @@ fn read_origin(it: &handover::Connection, our_open: &[u8], config: &Config) -> R
         remote_scale: narrow(it.remote_scale)?,
         sack: it.sack,
     };
+    let tcp_mss = match it.configured_mss {
+        Some(0) => None,
+        Some(mss) => Some(narrow(mss)?),
+        None => (config.peer(tcp.remote.ip())).and_then(|it| it.group.tcp_mss),
+    };
     Ok(Origin {
+        tcp_mss,
         terms: config.session_fingerprint(tcp.remote.ip()).unwrap_or(0),
         tcp,
         dialed: it.is_dialed,

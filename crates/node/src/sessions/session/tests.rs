@@ -39,6 +39,7 @@ pub(crate) fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> S
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
         password: None,
+        tcp_mss: None,
         tcp: tcp::Opened {
             local: (config.router.addresses[0], BGP_PORT).into(),
             remote: (PEER, 50_000).into(),
