@@ -22,7 +22,7 @@ pub(crate) use followers::Followers;
 pub(crate) use links::Links;
 pub(crate) use order::Order;
 pub(crate) use record::{
-    Batch, BfdUp, Faults, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record,
+    AwaitedBfd, Batch, BfdUp, Faults, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record,
 };
 pub(crate) use staleness::{Marker, Overtaken, Staleness};
 

@@ -9,17 +9,15 @@ use std::time::{Duration, Instant};
 use tcp::Connection;
 
 use crate::peer_bfd::Listening;
+use crate::sessions::journal::AwaitedBfd;
 
 /// TCP sends a dozen probes in this time.
 const LEAST_PROBING: Duration = Duration::from_secs(1);
 
 pub(super) struct FormerBfd {
+    /// What the journal holds.
+    pub(super) awaited: AwaitedBfd,
     expires_at: Instant,
-    detection_time: Duration,
-    /// It had the C bit, so no restart of the control plane explains its end (RFC 5882 section 4.3.1).
-    pub(super) is_independent: bool,
-    /// The length of the peer's stream when the new session was established.
-    established_at: u64,
     probed_at: Option<Instant>,
 }
 
@@ -27,20 +25,34 @@ impl FormerBfd {
     pub(super) fn of(machine: &bfd::Session, established_at: u64) -> Option<FormerBfd> {
         let ((last, heard), expires_at) = machine.heard().zip(machine.expires_at())?;
         (machine.state() == bfd::State::Up).then_some(FormerBfd {
+            awaited: AwaitedBfd {
+                detection_time: expires_at - heard,
+                is_independent: last.is_independent,
+                established_at,
+            },
             expires_at,
-            detection_time: expires_at - heard,
-            is_independent: last.is_independent,
-            established_at,
             probed_at: None,
         })
+    }
+
+    /// A successor waits anew, and from the end of the last owner's lease, as it ignores a new BFD session until then.
+    pub(super) fn resume(awaited: AwaitedBfd, now: Instant) -> FormerBfd {
+        FormerBfd {
+            awaited,
+            expires_at: now + cluster::SILENT_AFTER + awaited.detection_time,
+            probed_at: None,
+        }
     }
 
     /// The peer has reconnected once more.
     pub(super) fn passed_on(&self, established_at: u64) -> FormerBfd {
         FormerBfd {
-            established_at,
+            awaited: AwaitedBfd {
+                established_at,
+                ..self.awaited
+            },
+            expires_at: self.expires_at,
             probed_at: None,
-            ..*self
         }
     }
 
@@ -60,7 +72,7 @@ impl FormerBfd {
             tcp.iter_mut().for_each(|it| it.nudge(now));
         }
         // A kernel also answers for daemons that hang.
-        let is_explained = !self.is_independent || received > self.established_at;
+        let is_explained = !self.awaited.is_independent || received > self.awaited.established_at;
         self.is_overdue() && tcp.is_some_and(|it| !it.is_probing()) && is_explained
     }
 
@@ -76,7 +88,7 @@ impl FormerBfd {
             false => time_to_call,
         };
         (self.probed_at).is_some_and(|at| {
-            listening.until >= at.max(listening.since) + wait.max(self.detection_time)
+            listening.until >= at.max(listening.since) + wait.max(self.awaited.detection_time)
         })
     }
 }

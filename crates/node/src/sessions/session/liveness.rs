@@ -190,10 +190,32 @@ impl Replica {
 
 impl Session {
     pub(super) fn inherit_bfd(&mut self, old: &Session) {
-        let former =
-            (old.bfd.as_ref()).and_then(|it| FormerBfd::of(&it.machine, self.replica.parsed));
-        let older = || Some(old.former_bfd.as_ref()?.passed_on(self.replica.parsed));
+        let (established_at, since) = (self.replica.parsed, old.owned_since());
+        let former = match (&old.bfd, old.replica.bfd.as_deref()) {
+            (Some(it), _) => FormerBfd::of(&it.machine, established_at),
+            // It has had no tick since it was taken over.
+            (None, Some(&up)) => {
+                let resumed = Liveness::new(up.settings, 1, Some(up), since);
+                FormerBfd::of(&resumed.machine, established_at)
+                    .map(|it| FormerBfd::resume(it.awaited, since))
+            }
+            (None, None) => None,
+        };
+        let older = || Some(old.former_bfd.as_ref()?.passed_on(established_at));
         self.former_bfd = former.or_else(older).map(Box::new);
+        self.record_former_bfd();
+    }
+
+    /// A failure that has yet to be acted on stays awaited, so that a successor finds it again.
+    fn record_former_bfd(&mut self) {
+        let awaited = self.former_bfd.as_ref().map(|it| it.awaited);
+        if awaited.as_ref() != self.recorded_former_bfd.as_deref()
+            && self.fsm.is_routing()
+            && self.bfd.as_ref().is_none_or(|it| it.failure.is_none())
+        {
+            self.recorded_former_bfd = awaited.map(Box::new);
+            (self.fsm).propose(Record::AwaitedBfd(self.recorded_former_bfd.clone()));
+        }
     }
 
     pub(crate) fn has_bfd(&self) -> bool {
@@ -229,6 +251,7 @@ impl Session {
         }
         let Some(bfd) = &mut self.bfd else {
             self.former_bfd = None;
+            self.record_former_bfd();
             return false;
         };
         let tcp = self.fsm.has_connection().then_some(&mut self.transport.tcp);
@@ -296,7 +319,7 @@ impl Session {
         if let Some(former) =
             (self.former_bfd).take_if(|it| it.has_failed(listening, tcp, time_to_call))
         {
-            bfd.failure = Some(former.is_independent);
+            bfd.failure = Some(former.awaited.is_independent);
             self.events.push_back(Event::BfdDown(SILENT));
             self.follow_bfd(out, now);
         } else if let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
@@ -343,6 +366,7 @@ impl Session {
             self.note_silence(crate::clock::REPEAT_INTERVAL, now);
             self.end_for_bfd(is_independent);
         }
+        self.record_former_bfd();
     }
 
     /// RFC 5882 section 4.3: only BFD that outlives the peer's control plane tells a dead router from one that restarts.

@@ -437,3 +437,59 @@ fn a_router_that_our_init_has_brought_up_is_not_told_down_under_a_former_owners_
     ends.run(cluster::SILENT_AFTER);
     assert!(ends.router_has_stayed_up());
 }
+
+impl Ends {
+    /// The router, which has the C bit, has just reconnected in a graceful restart, and is no longer heard.
+    fn reconnected(moves_first: bool) -> Ends {
+        let mut ends = Ends::up("bfd.enabled = true", true, true);
+        if moves_first {
+            ends = ends.moved(|_| {});
+        }
+        assert!(ends.owner.fsm.begin_restart(""));
+        let next = Ends::up("bfd.enabled = true", true, true).moved(|it| it.bfd = None);
+        let mut next = Session::resume(next.owner.replica, &ends.config, 1500, ends.now);
+        next.inherit(&mut ends.owner);
+        (ends.owner, ends.is_heard) = (next, false);
+        ends.run(TICK);
+        ends
+    }
+}
+
+/// Bug 1515.
+#[test]
+fn a_router_that_dies_as_it_returns_is_given_up_by_any_successor() {
+    let moves: [fn(&mut Replica); 3] = [
+        |_| {},
+        |it| {
+            let mut copy = Replica::new(it.id, it.origin.clone(), 0, 0);
+            it.to_records().for_each(|record| copy.apply(record));
+            *it = copy;
+        },
+        |it| {
+            *it = Replica::from_portable(it.id, &it.to_portable(0), &config("bfd.enabled = true"))
+                .unwrap()
+        },
+    ];
+    for (edit, moves_first) in moves.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut ends = Ends::reconnected(moves_first);
+        assert!(ends.owner.fsm.begin_restart(""));
+        ends.run(4 * SECOND);
+        let mut ends = ends.moved(edit);
+        ends.listen_for(12 * SECOND);
+        assert!(ends.owner.fsm.is_restarting());
+        ends.listen_for(11 * SECOND);
+        assert!(ends.owner.fsm.has_ended());
+    }
+}
+
+#[test]
+fn a_successor_awaits_no_bfd_that_has_been_heard_or_switched_off() {
+    for is_heard in [false, true] {
+        let mut ends = Ends::reconnected(false);
+        assert!(ends.owner.replica.awaited_bfd.is_some());
+        ends.is_heard = is_heard;
+        (ends.owner).handle_config(&config(&format!("bfd.enabled = {is_heard}")));
+        ends.run(SECOND);
+        assert!(ends.owner.replica.awaited_bfd.is_none());
+    }
+}

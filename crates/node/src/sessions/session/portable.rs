@@ -10,7 +10,9 @@ use rib::{Chunk, SessionId};
 use super::Replica;
 use crate::bus::messages::Reading;
 use crate::peer_bfd::BfdPacket;
-use crate::sessions::journal::{BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness};
+use crate::sessions::journal::{
+    AwaitedBfd, BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness,
+};
 use crate::upgrade::terms;
 
 /// Output is cut into chunks of this size, so that it is freed as the peer reads it.
@@ -29,6 +31,7 @@ impl Replica {
             reading,
             parting,
             ref bfd,
+            ref awaited_bfd,
             clocks,
             // These go with the connection, the routes or the output, or mean nothing to another cluster.
             id: _,
@@ -80,6 +83,7 @@ impl Replica {
             owed_refresh: Vec::new(),
             awaits_memberships: false,
             bfd: bfd.as_deref().map(write_bfd),
+            awaited_bfd: awaited_bfd.as_deref().map(write_awaited_bfd),
             close_reason: close_reason.to_owned(),
             is_patient: (parting != Parting::Ordinary).then_some(parting == Parting::Patient),
             is_slow_reader: reading == Reading::Slow,
@@ -194,6 +198,7 @@ impl Replica {
         (replica.staleness, replica.overtaken) = Staleness::read(session)?;
         let bfd = session.bfd.as_ref().map(|it| read_bfd(it, &replica));
         replica.bfd = bfd.transpose()?.map(Box::new);
+        replica.awaited_bfd = session.awaited_bfd.map(read_awaited_bfd).map(Box::new);
         replica.parting = match session.is_patient {
             None => Parting::Ordinary,
             Some(true) => Parting::Patient,
@@ -302,4 +307,25 @@ fn read_bfd(it: &handover::Bfd, replica: &Replica) -> Result<BfdUp> {
             bytes: it.peer_packet[..].try_into().map_err(refused)?,
         },
     })
+}
+
+fn write_awaited_bfd(it: &AwaitedBfd) -> handover::AwaitedBfd {
+    let &AwaitedBfd {
+        detection_time,
+        is_independent,
+        established_at,
+    } = it;
+    handover::AwaitedBfd {
+        detection_ms: detection_time.as_millis() as u64,
+        is_independent,
+        established_at,
+    }
+}
+
+fn read_awaited_bfd(it: handover::AwaitedBfd) -> AwaitedBfd {
+    AwaitedBfd {
+        detection_time: Duration::from_millis(it.detection_ms),
+        is_independent: it.is_independent,
+        established_at: it.established_at,
+    }
 }

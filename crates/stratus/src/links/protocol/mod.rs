@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 17,
-    oldest: 17,
+    version: 18,
+    oldest: 18,
 };
 
 impl Protocol {
