@@ -17,6 +17,5 @@
 **The test.** `a_router_whose_bfd_ends_as_it_returns_is_given_up_only_without_another_sign_of_life`, and the case `reconnection_forgets_that_bfd_was_up`.
 
 **The cost.** The last row also closes, once, a live router that drops its BFD without AdminDown, returns within the detection time, and then sends nothing. RFC 5882 section 4.3.1 asks for that.
-The deadline is not journalled, so a failover in those seconds leaves the peer to the hold timer.
 
 **Wrong guesses.** To inherit the whole BFD session ([the patch](../../experiments/inherit-bfd.patch)). That caused [bug 1210](bug-1210-inherited-bfd-closes-a-returning-peer.md).

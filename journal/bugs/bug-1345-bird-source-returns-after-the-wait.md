@@ -8,8 +8,8 @@
 
 **The fix.** In part. The 24 s count from the source's last sign of life, up to `deferral_time`. BIRD accepts our TCP connection every few seconds and closes it, which is such a sign ([the design](../end-of-rib-waits.md#a-dead-source-and-a-late-one)).
 
-**What is left.** We dial neither ranges nor passive peers. Such a source sends us nothing during its error wait, just as a dead one does, whose routes P3 wants gone in 30 s. The same goes for a speaker that does not listen meanwhile.
+**What is left.** We dial neither ranges nor passive peers. Such a source sends us nothing during its error wait, just as a dead one does, whose routes P3 wants gone in 30 s. The same goes for a speaker that does not listen meanwhile, and for one that refuses sessions for over 80 s, as BIRD does after a second error within five minutes.
 
-**The test.** `a_source_is_awaited_while_it_takes_connections_but_only_for_the_deferral_time`, and the case `bird_source_returns_after_the_wait`. With `RANGE=1` that is expected to fail.
+**The test.** `a_source_is_awaited_while_it_takes_connections_but_only_for_its_idle_hold_time`, and the case `bird_source_returns_after_the_wait`. With `RANGE=1` that is expected to fail.
 
-**The cost.** If a source of the same outage takes connections but never a session, the client keeps its stale routes for `deferral_time`, as after a restart of the cluster.
+**The cost.** If a source of the same outage takes connections but never a session, the client keeps its stale routes for 84 s ([bug 1513](bug-1513-shut-down-source-keeps-its-routes.md)).

@@ -8,7 +8,7 @@ Promises: H11, H15 (with the C bit its routes are withdrawn, "even if it was alr
 default 10 s late".
 Cause (read): `Session::run_bfd` (sessions/session/liveness.rs) drops `former_bfd` with no verdict once the connection is gone.
 
-FAILOVER=1: 4 s later the session's node crashes. `former_bfd` is not journalled, so the deadline is lost (bug 1515).
+FAILOVER=1: 4 s later the session's node crashes. `former_bfd` was not journalled, so the deadline was lost (bug 1515).
 CONTROL=1: the router dies a second later.
 """
 

@@ -3,10 +3,10 @@
 
 Two real BIRDs, a client and a source, are cut off for 13 s. Meanwhile the source's session is disabled (`birdc disable`). It has
 another neighbour, so it still accepts our connections and closes them. The client returns at once, and keeps the source's routes
-for `deferral_time`, 180 s.
+for 84 s. It was `deferral_time`, 180 s, which PATIENCE_S=100 guards against.
 
 Promise: B3.
-Cause (read): each TCP connection that opens counts as the source's life (`Feed::Connected`, sessions/slot/owner.rs).
+Cause (read): in the first minute, each TCP connection that opens counts as the source's life (`Feed::Connected`, sessions/slot/owner.rs).
 
 CONTROL=1: the source has no other neighbour, so it stops listening.
 """

@@ -2,7 +2,7 @@
 """A changed `tcp_mss` reaches an old connection when its node dies. The manual says that it applies from the next connection.
 
 Promise: C4. It is row 1.23 of the admitted faults.
-Cause: a session that is taken over gets `mtu_for` of the configuration in force (node/src/sessions/session/mod.rs).
+Cause: a session that is taken over got `mtu_for` of the configuration in force (node/src/sessions/session/mod.rs).
 CONTROL=1: no node dies."""
 
 from disks import *
