@@ -28,10 +28,20 @@ pub fn awaited<'a>(old: &'a Status, new: &'a Status) -> Option<&'a str> {
     }
     // Nor does it say whether its costs are from an earlier hand-over, which they are without a feed.
     let holds = |kind| old.held_facts.iter().any(|it| it == kind);
-    if new.held_facts.is_empty() && new.lacked_facts.is_empty() && holds(COSTS) && !holds(FEED) {
+    if names_no_kinds(new) && holds(COSTS) && !holds(FEED) {
         return Some(FEED);
     }
     (new.lacked_facts.iter().map(String::as_str)).find(|it| !is_excused(it))
+}
+
+/// Whether the `new` cluster must be asked in another way if some cache keeps its ROAs up to date.
+pub fn may_hide_stale_roas(old: &Status, new: &Status) -> bool {
+    names_no_kinds(new) && old.held_facts.iter().any(|it| it == ROAS)
+}
+
+/// That is release 0.2.0.
+fn names_no_kinds(status: &Status) -> bool {
+    status.held_facts.is_empty() && status.lacked_facts.is_empty()
 }
 
 /// Bug 990.
