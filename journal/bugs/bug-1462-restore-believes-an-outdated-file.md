@@ -6,10 +6,11 @@
 
 **The cause.** `refuse_outdated` needs the backup's id in the file, and knew only former values of `address`.
 
-**The fix.** Former second addresses are read from the history's texts. A file without an `id` is still believed: to delete that is what 0.2.0 tells the operator whose node has moved back. A second reader suggests a flag for that, which was not tried.
+**The fix.** Former second addresses are read from the history's texts. A file without an `id` counts as the backup's cluster's, as it does when a node starts. Only another `id` excuses an address that a node has left, because a hand-over can return to one.
+The operator whose node has really moved back says so with `--moved-back NAME`.
 
-**The test.** The case `restore_believes_an_outdated_file.py`, which passes with `HOW=second`, and is expected to fail without.
+**The test.** `a_restore_refuses_a_file_from_before_a_node_moved`, and the case `restore_believes_an_outdated_file.py`, also with `HOW=second`.
 
-**The cost.** None.
+**The cost.** 0.2.0's refusal told that operator to delete the `id`, which no longer helps. The refusal now names the flag.
 
 **Wrong guesses.** That former second addresses need a new field on disk.

@@ -35,6 +35,8 @@ pub(crate) struct Order {
     pub(crate) without: Vec<String>,
     /// All the nodes that are left, if the operator has named them.
     pub(crate) survivors: Vec<String>,
+    /// The nodes that have returned to an address which the backup shows them to have left.
+    pub(crate) moved_back: Vec<String>,
     pub(crate) discards_newer: bool,
     pub(crate) is_shadow: bool,
 }
@@ -194,7 +196,7 @@ fn successor(
     );
     let mut moved = moved_since(&old.settings().text, file);
     moved.retain(|it| is_backup && !without.contains(&it.name));
-    refuse_outdated(file, &moved, &old)?;
+    refuse_outdated(order, file, &moved, &old)?;
     let (mut settings, version) = carry_on(
         old.settings(),
         old.version(),
@@ -287,14 +289,21 @@ fn require_stopped(known: &[NodeAddresses], staying: &[NodeAddresses]) -> anyhow
 
 /// A file that gives a node an address which it had left by the time of the `backup` is the older of the
 /// two. A hand-over can return to such an address, but it gives the file another id.
-fn refuse_outdated(file: &str, moved: &[NodeAddresses], backup: &DiskFile) -> anyhow::Result<()> {
-    let in_file = config::identity_of(file)?;
-    let is_same_cluster = in_file.is_some() && in_file == backup.cluster();
+fn refuse_outdated(
+    order: &Order,
+    file: &str,
+    moved: &[NodeAddresses],
+    backup: &DiskFile,
+) -> anyhow::Result<()> {
+    if config::identity_of(file)?.is_some_and(|it| Some(it) != backup.cluster()) {
+        return Ok(());
+    }
     let former = former_nodes(backup.settings());
     let earlier = earlier_addresses(backup.settings());
     for saved in config::addresses_of(&backup.settings().text).unwrap_or_default() {
         let name = &saved.name;
-        let Some(node) = moved.iter().find(|it| is_same_cluster && it.name == *name) else {
+        let node = moved.iter().find(|it| it.name == *name);
+        let Some(node) = node.filter(|_| !order.moved_back.contains(name)) else {
             continue;
         };
         let has_left_first =
@@ -310,7 +319,7 @@ fn refuse_outdated(file: &str, moved: &[NodeAddresses], backup: &DiskFile) -> an
         if let Some((address, saved)) = first.or(second) {
             bail!(
                 "the file has {name} at {address}, but the backup shows that it has since moved to \
-                 {saved}; correct the file, or if {name} has moved back, delete the file's `id`"
+                 {saved}; correct the file, or if {name} has moved back, add --moved-back {name}"
             );
         }
     }
@@ -357,6 +366,7 @@ mod tests {
             from: None,
             without: Vec::new(),
             survivors: Vec::new(),
+            moved_back: Vec::new(),
             discards_newer: false,
             is_shadow: false,
         }
@@ -481,7 +491,7 @@ mod tests {
         assert!(error(&order).contains("silent"));
     }
 
-    /// Bug 810.
+    /// Bugs 810 and 1462.
     #[test]
     fn a_restore_refuses_a_file_from_before_a_node_moved() {
         let folder = tempfile::tempdir().unwrap();
@@ -495,13 +505,16 @@ mod tests {
         back_up();
         let id = ClusterId::parse(&create(&restore(2)).unwrap().id);
         back_up();
-        for (port, id, is_refused) in [
-            (1, id, true),
-            (3, id, false),
-            (1, Some(ClusterId(7)), false),
-            (1, None, false),
+        for (port, id, moved_back, is_refused) in [
+            (1, id, "n2", true),
+            (3, id, "n2", false),
+            (1, Some(ClusterId(7)), "n2", false),
+            (1, None, "n2", true),
+            (1, None, "n1", false),
+            (1, id, "n1", false),
         ] {
             let order = Order {
+                moved_back: vec![moved_back.into()],
                 discards_newer: true,
                 ..restore(port)
             };

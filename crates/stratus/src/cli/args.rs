@@ -443,6 +443,9 @@ pub(super) enum Cluster {
         /// Leave these nodes of that state out
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', requires = "from")]
         without: Vec<String>,
+        /// These nodes are back at an address that they had left when the backup was taken
+        #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', requires = "from")]
+        moved_back: Vec<String>,
         /// Send nothing to peers until `stratus upgrade run` hands over another cluster's sessions
         #[arg(long)]
         shadow: bool,

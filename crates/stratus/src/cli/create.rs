@@ -9,7 +9,7 @@ pub(super) fn create(
     api: &Connection,
     place: Place,
     from: Option<PathBuf>,
-    [survivors, without]: [Vec<String>; 2],
+    [survivors, without, moved_back]: [Vec<String>; 3],
     is_shadow: bool,
 ) -> anyhow::Result<()> {
     let order = Order {
@@ -19,6 +19,7 @@ pub(super) fn create(
         from,
         without,
         survivors,
+        moved_back,
         discards_newer: place.discard_newer,
         is_shadow,
     };
@@ -41,7 +42,13 @@ pub(super) fn recover(
         without.join(", ")
     );
     let own = crate::disk::state_in(&place.data_dir);
-    create(api, place, Some(own), [survivors, without], false)
+    create(
+        api,
+        place,
+        Some(own),
+        [survivors, without, Vec::new()],
+        false,
+    )
 }
 
 fn text(

@@ -71,8 +71,9 @@ pub(crate) fn main() -> anyhow::Result<()> {
             place,
             from,
             without,
+            moved_back,
             shadow,
-        }) => create::create(api, place, from, [Vec::new(), without], shadow),
+        }) => create::create(api, place, from, [Vec::new(), without, moved_back], shadow),
         Command::Upgrade(what) => wait(upgrade::upgrade(api, what)),
         Command::Cluster(Cluster::Recover {
             place,
