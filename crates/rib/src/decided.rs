@@ -1,8 +1,8 @@
 //! A copy of one route of the Loc-RIB.
 
-use bgp::{Format, Key, Payload, Reader, with_format};
+use bgp::{Key, Payload, Reader};
 
-use crate::{Decision, decision::Choice, family::typed};
+use crate::{Decision, decision::Choice};
 
 /// A route's decision, copied out of the Loc-RIB to be shown to an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,14 +17,6 @@ impl Decided {
     /// Its decision.
     pub fn decision(&self) -> Decision<'_> {
         Decision::from_bytes(&self.decision).expect("it was copied from a decision")
-    }
-
-    /// The labels of its best path.
-    pub fn labels(&self) -> Vec<u32> {
-        with_format!(self.key.family(), F => {
-            let best = self.choice::<<F as Format>::Payload>().best_from(config::LocationId::OWN);
-            best.map_or_else(Vec::new, |(_, payload)| F::labels(&typed::<F>(&self.key), payload))
-        })
     }
 
     pub(crate) fn new<P: Payload>(key: Key, choice: Choice<'_, P>) -> Decided {

@@ -91,6 +91,24 @@ impl Nlri {
             (key.of::<F>().zip(payload)).map_or_else(Vec::new, |(key, payload)| F::labels(&key, payload))
         })
     }
+
+    /// Its other fields as text, if it is that of `key`.
+    pub fn fields(&self, key: &Key) -> Option<String> {
+        with_format!(key.family(), F => {
+            let payload = <F as Format>::Payload::read(&mut Reader::new(&self.payload));
+            (key.of::<F>().zip(payload)).and_then(|(key, payload)| F::fields(&key, payload))
+        })
+    }
+}
+
+impl Decided {
+    /// That of its best path.
+    pub fn nlri(&self) -> Nlri {
+        with_format!(self.key.family(), F => {
+            let best = self.choice::<<F as Format>::Payload>().best_from(config::LocationId::OWN);
+            (self.key.of::<F>().zip(best)).map_or_else(Nlri::default, |(key, (_, payload))| Nlri::new::<F>(&key, payload))
+        })
+    }
 }
 
 /// One route of an excerpt.

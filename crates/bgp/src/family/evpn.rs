@@ -29,6 +29,9 @@ const AUTO_DISCOVERY: u8 = 1;
 const MAC_IP: u8 = 2;
 const SEGMENT: u8 = 4;
 const IP_PREFIX: u8 = 5;
+const SMET: u8 = 6;
+const JOIN_SYNC: u8 = 7;
+const LEAVE_SYNC: u8 = 8;
 
 const ESI_LEN: usize = 10;
 /// The type and subtype of the Router's MAC extended community (RFC 9135 section 8.1).
@@ -40,6 +43,8 @@ const TAG: Part = ("tag", Number(4));
 const SOURCE: Part = ("source", OptionalAddress);
 const GROUP: Part = ("group", OptionalAddress);
 const ORIGINATOR: Part = ("originator", Address);
+const FLAGS: Part = ("flags", Number(1));
+const LEAVE_TAIL: [Part; 3] = [("reserved", Number(4)), ("response_time", Number(1)), FLAGS];
 
 struct RouteType {
     name: &'static str,
@@ -242,6 +247,17 @@ impl Codec for Evpn {
             return Vec::new();
         };
         tail.chunks(3).map(|it| parts::number(it) as u32).collect()
+    }
+
+    fn fields(&self, key: &[u8], payload: &[u8]) -> Option<String> {
+        let (number, [_, esi, _, gateway, tail]) = pieces(key, payload)?;
+        match number {
+            MAC_IP => parts::show(&[ESI], esi),
+            IP_PREFIX => parts::show(&[ESI, ("gateway", LastAddress)], &[esi, gateway].concat()),
+            SMET | JOIN_SYNC => parts::show(&[FLAGS], tail),
+            LEAVE_SYNC => parts::show(&LEAVE_TAIL, tail),
+            _ => None,
+        }
     }
 
     /// Mass withdrawal and the election of a forwarder go by these (RFC 7432 sections 8.2 and 8.5).

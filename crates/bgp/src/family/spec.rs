@@ -198,6 +198,11 @@ pub(crate) trait Codec: Sync {
         Vec::new()
     }
 
+    /// The other fields of a payload as operators read them, if the route's type has any.
+    fn fields(&self, _key: &[u8], _payload: &[u8]) -> Option<String> {
+        None
+    }
+
     /// Whether a payload may be a stack of labels (RFC 8277).
     fn has_label_stacks(&self) -> bool {
         false

@@ -102,6 +102,16 @@ impl Codec for Vpls {
         true
     }
 
+    fn fields(&self, _: &[u8], payload: &[u8]) -> Option<String> {
+        let (block, tlvs) = payload.split_at_checked(NO_BLOCK.len())?;
+        let mut text = format!("size={}", parts::number(&block[..2]));
+        if !tlvs.is_empty() {
+            text += ",tlvs=";
+            text.extend(tlvs.iter().map(|it| format!("{it:02x}")));
+        }
+        Some(text)
+    }
+
     fn labels(&self, _: &[u8], payload: &[u8]) -> Vec<u32> {
         Vec::from_iter(
             payload

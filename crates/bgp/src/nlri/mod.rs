@@ -107,6 +107,11 @@ pub trait Format: Copy + Default + Ord + Hash + fmt::Debug + Send + Sync + 'stat
         Vec::new()
     }
 
+    /// The same for whatever else its payload has, such as an EVPN route's ESI.
+    fn fields(_: &Self::Key, _: Self::Payload) -> Option<String> {
+        None
+    }
+
     /// The memory that a key takes outside its own type. Its peer is charged for that.
     fn heap_bytes(key: &Self::Key) -> usize;
 

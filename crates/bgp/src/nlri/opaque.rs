@@ -126,6 +126,10 @@ impl Format for Opaque {
         key.codec().labels(key.bytes(), payload.bytes())
     }
 
+    fn fields(key: &OpaqueKey, payload: OpaquePayload) -> Option<String> {
+        key.codec().fields(key.bytes(), payload.bytes())
+    }
+
     fn key_in(key: &Key) -> Option<OpaqueKey> {
         match key {
             Key::Opaque(key) => Some(key.clone()),

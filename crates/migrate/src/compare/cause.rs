@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Difference, Route};
+use super::{Difference, Route, route::NLRI_FIELDS};
 
 /// One path to a prefix, as `stratus explain` has it.
 #[derive(Deserialize)]
@@ -84,6 +84,8 @@ impl Difference {
                     .route
                     .differences(theirs)
                     .iter()
+                    // `explain` does not give those.
+                    .filter(|it| it.0 != NLRI_FIELDS)
                     .map(|it| format!(", and {}", it.1)),
             );
         }

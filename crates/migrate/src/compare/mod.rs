@@ -144,10 +144,6 @@ impl Comparison {
 
     fn compare(&mut self, key: Key, mut ours: Vec<Route>, theirs: &[Stored]) {
         self.found.prefixes += 1;
-        if ["evpn", "vpls"].contains(&&*key.family().to_string()) {
-            let what = "the ESI and the gateway of EVPN routes, and the label blocks of VPLS routes, unless they are in the key";
-            self.found.not_compared.insert(what.to_owned());
-        }
         let mut theirs = Vec::from_iter(theirs.iter().filter_map(|path| Route::of(&key, path)));
         if let Some(has_extended) = self.theirs.dump {
             if !has_extended && ours.iter().any(Route::has_extended_communities) {

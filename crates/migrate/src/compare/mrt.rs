@@ -156,6 +156,7 @@ impl MrtReader {
                     from,
                     attrs,
                     labels: Vec::new(),
+                    nlri_fields: None,
                     may_be_clients: false,
                 },
             );

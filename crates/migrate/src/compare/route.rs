@@ -6,6 +6,8 @@ use bgp::{Attributes, Key};
 use config::DEFAULT_LOCAL_PREF;
 use serde::{Deserialize, Serialize};
 
+pub(super) const NLRI_FIELDS: &str = "the rest of the NLRI";
+
 /// One path to a prefix.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route {
@@ -23,6 +25,8 @@ pub struct Route {
     cluster_list: Vec<Ipv4Addr>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     labels: Vec<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    nlri_fields: Option<String>,
     other_attributes: Vec<OtherAttribute>,
     #[serde(skip)]
     pub(super) may_be_clients: bool,
@@ -41,6 +45,7 @@ pub(super) struct Stored {
     pub(super) from: Option<IpAddr>,
     pub(super) attrs: std::sync::Arc<[u8]>,
     pub(super) labels: Vec<u32>,
+    pub(super) nlri_fields: Option<String>,
     pub(super) may_be_clients: bool,
 }
 
@@ -68,6 +73,7 @@ impl Route {
             communities: attrs.communities_as_text(),
             originator_id: attrs.originator_id,
             labels: path.labels.clone(),
+            nlri_fields: path.nlri_fields.clone(),
             other_attributes: attrs.other_attributes().map(other).chain(dropped).collect(),
             cluster_list: attrs.cluster_list.clone(),
         })
@@ -133,7 +139,7 @@ impl Route {
         differing.map(phrase).collect()
     }
 
-    fn attributes(&self) -> [(&'static str, String); 9] {
+    fn attributes(&self) -> [(&'static str, String); 10] {
         let sorted = |mut items: Vec<String>| {
             items.sort();
             items.dedup();
@@ -158,6 +164,10 @@ impl Route {
             ("the list of communities", sorted(self.communities.clone())),
             ("CLUSTER_LIST", format!("{:?}", self.cluster_list)),
             ("the label", format!("{:?}", self.labels)),
+            (
+                NLRI_FIELDS,
+                self.nlri_fields.as_deref().unwrap_or("unknown").to_owned(),
+            ),
             ("the list of other attributes", sorted(others.collect())),
         ]
     }

@@ -198,7 +198,7 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
         .received()
         .map(|(attrs, routes)| (Some(Arc::<[u8]>::from(attrs)), routes));
     for (attrs, routes) in withdrawn.chain(announced) {
-        for (path_id, key, labels) in each(routes) {
+        for (path_id, key, labels, nlri_fields) in each(routes) {
             table.refused.remove(&(key.clone(), path_id));
             let paths = table.paths.entry(key.clone()).or_default();
             // A withdrawal that has labels is only of the route with those.
@@ -209,6 +209,7 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
                 from: None,
                 attrs,
                 labels,
+                nlri_fields,
                 may_be_clients: false,
             }));
             if paths.is_empty() {
@@ -216,17 +217,22 @@ pub(super) fn apply(update: &Update, table: &mut Table) {
             }
         }
     }
-    for (path_id, key, _) in update.treated_as_withdrawn().flat_map(each) {
+    for (path_id, key, ..) in update.treated_as_withdrawn().flat_map(each) {
         let faults = Vec::from_iter(update.faults.iter().map(ToString::to_string));
         table.refused.insert((key, path_id), faults.join("; "));
     }
 }
 
-fn each(routes: WireRoutes) -> Vec<(u32, bgp::Key, Vec<u32>)> {
-    let describe = |route: bgp::WireRoute| {
-        route
-            .describe()
-            .map(|(key, labels)| (route.path_id, key, labels))
-    };
-    with_format!(routes.family(), F => routes.read::<F>().filter_map(|(_, route)| describe(route)).collect())
+/// Each route's path id, key, labels and other fields.
+fn each(routes: WireRoutes) -> Vec<(u32, bgp::Key, Vec<u32>, Option<String>)> {
+    fn fields<F: bgp::Format>(route: &bgp::Route<F>) -> Option<String> {
+        F::fields(&route.key, route.payload)
+    }
+    with_format!(routes.family(), F => {
+        let describe = |(route, wire): (bgp::Route<F>, bgp::WireRoute)| {
+            let (key, labels) = wire.describe()?;
+            Some((wire.path_id, key, labels, fields(&route)))
+        };
+        routes.read::<F>().filter_map(describe).collect()
+    })
 }

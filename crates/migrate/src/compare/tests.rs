@@ -192,3 +192,70 @@ fn a_route_that_our_decoder_refuses_is_no_withdrawal() {
     assert_eq!(found.refused, 1);
     assert!(found.not_compared.first().unwrap().contains(PREFIX));
 }
+
+/// Bug 1491.
+#[test]
+fn every_field_of_an_evpn_or_vpls_nlri_is_compared() {
+    let table_of = |family: Family, nlri: &[u8]| {
+        let reach = [
+            &[
+                0,
+                25,
+                if family == Family::Evpn { 70 } else { 65 },
+                4,
+                9,
+                9,
+                9,
+                9,
+                0,
+            ],
+            nlri,
+        ]
+        .concat();
+        let attrs = [
+            &[0x40, 1, 1, 0, 0x40, 2, 0, 0x80, 14, reach.len() as u8],
+            &*reach,
+        ]
+        .concat();
+        let len = attrs.len() as u8;
+        let update = [&[0xff; 16][..], &[0, 23 + len, 2, 0, 0, 0, len], &attrs].concat();
+        let families = Families::only(family);
+        let (mut decoder, mut table) = (
+            bgp::Decoder::default(),
+            Table {
+                families,
+                ..Table::default()
+            },
+        );
+        let dialect = bgp::Dialect {
+            families,
+            ..Default::default()
+        };
+        let Ok(bgp::Message::Update(update)) = decoder.decode(&update, &dialect) else {
+            panic!("it is malformed");
+        };
+        session::apply(update, &mut table);
+        table
+    };
+    let prefix = [&[5, 34][..], &[0; 33], &[16]].concat();
+    let mac = [&[2, 33][..], &[0; 22], &[48], &[0; 10]].concat();
+    let smet = [&[6, 20][..], &[0; 14], &[32, 9, 9, 9, 9, 0]].concat();
+    let block = [&[0, 21][..], &[0; 17], &[1, 0, 8, 0]].concat();
+    for (family, nlri, changed_byte, expected) in [
+        (Family::Evpn, &prefix, 32, "gateway=0.0.0.1 there"),
+        (Family::Evpn, &prefix, 19, "00:01,gateway=0.0.0.0 there"),
+        (Family::Evpn, &mac, 19, "00:01 there"),
+        (Family::Evpn, &smet, 21, "flags=1 there"),
+        (Family::Vpls, &block, 15, "size=1,tlvs=01000800 there"),
+        (Family::Vpls, &block, 22, "size=0,tlvs=01000801 there"),
+    ] {
+        let (ours, mut other) = (table_of(family, nlri), nlri.clone());
+        let (key, paths) = ours.paths.first_key_value().unwrap();
+        let route = || Route::of(key, &paths[0]);
+        assert!(compared(ours.clone(), route()).differences.is_empty());
+        other[changed_byte] = 1;
+        let found = compared(table_of(family, &other), route()).differences;
+        let detail = &found[key].explain(&[])[0].detail;
+        assert!(detail.ends_with(expected), "{detail}");
+    }
+}

@@ -232,6 +232,9 @@ pub(crate) struct Route {
     /// The MPLS labels in its NLRI.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) labels: Vec<u32>,
+    /// In a listing: what else an EVPN or VPLS NLRI has beside its key, such as `esi=...,gateway=...`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) nlri_fields: Option<String>,
     /// The peer that sent it.
     pub(crate) from: IpAddr,
     pub(crate) next_hop: IpAddr,

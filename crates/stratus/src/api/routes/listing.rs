@@ -17,7 +17,7 @@ use config::{Config, Policy, Search};
 use futures_util::stream;
 use node::Threads;
 use node::observe::{PAGE_BYTES, PeerInfo, ROUTE_BYTES, RawRoute};
-use rib::inspect::{Excerpt, Importer, Keys, Outbound, Row, Window, class_of, destination};
+use rib::inspect::{Excerpt, Importer, Keys, Nlri, Outbound, Row, Window, class_of, destination};
 use rib::{Decision, UpdateGroups};
 
 use super::lookup::Lookup;
@@ -75,8 +75,8 @@ enum Rules {
 /// A route's attributes as they are listed, and the reason for its refusal.
 type Shown = (Vec<u8>, Option<String>);
 
-/// Routes, each with the reason for its refusal.
-type Listed = Vec<(RawRoute, Option<String>)>;
+/// Routes, each with the other fields of its NLRI, and the reason for its refusal.
+type Listed = Vec<(RawRoute, Option<String>, Option<String>)>;
 
 /// One page in the making.
 struct Page<'a> {
@@ -204,7 +204,7 @@ impl<'a> Page<'a> {
     fn add(&mut self, number: usize, excerpt: &Excerpt, row: &Row) -> Result<Poll<()>, Failure> {
         let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
         let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
-        let mut list = |labels, from, (attrs, reason): &Shown| {
+        let mut list = |nlri: &Nlri, from, (attrs, reason): &Shown| {
             if !self.listing.has_validity(key, attrs, &self.facts) {
                 return;
             }
@@ -212,11 +212,12 @@ impl<'a> Page<'a> {
             let (key, attrs, reason) = (key.clone(), attrs.clone(), reason.clone());
             (self.routes).push((
                 RawRoute {
+                    labels: nlri.labels(&key),
                     key,
-                    labels,
                     from,
                     attrs,
                 },
+                nlri.fields(&row.key),
                 reason,
             ));
         };
@@ -231,7 +232,7 @@ impl<'a> Page<'a> {
                 if let Some(shown) = shown
                     && let Some(path) = best()
                 {
-                    list(excerpt.decided(row).labels(), path.source, shown);
+                    list(&excerpt.decided(row).nlri(), path.source, shown);
                 }
             }
             Rules::Received => {
@@ -239,7 +240,7 @@ impl<'a> Page<'a> {
                 let shown = (self.known.entry(likeness(0)))
                     .or_insert_with(|| matches(from, bytes).then(|| (bytes.to_vec(), None)));
                 if let Some(shown) = shown {
-                    list(row.nlri.labels(key), from, shown);
+                    list(&row.nlri, from, shown);
                 }
             }
             Rules::Import(importer, config, wanted) => {
@@ -272,7 +273,7 @@ impl<'a> Page<'a> {
                     }
                 };
                 if let Some(shown) = shown {
-                    list(row.nlri.labels(key), from, shown);
+                    list(&row.nlri, from, shown);
                 }
             }
             // No table is kept of what each peer was sent, so the export rules are run again.
@@ -285,7 +286,7 @@ impl<'a> Page<'a> {
                 let sent = show_guarded((key, best.source, best.attrs), preview);
                 for path in sent.map_err(Failure::bug)? {
                     if matches(path.source, &path.attrs) {
-                        list(path.labels, path.source, &(path.attrs, None));
+                        list(&path.nlri, path.source, &(path.attrs, None));
                     }
                 }
             }
@@ -297,11 +298,7 @@ impl<'a> Page<'a> {
                         && let Err(withheld) = rules.judge(key, &nlri, &path)
                     {
                         let reason = rules.describe(key.family(), withheld);
-                        list(
-                            nlri.labels(key),
-                            path.source,
-                            &(path.attrs.to_vec(), Some(reason)),
-                        );
+                        list(&nlri, path.source, &(path.attrs.to_vec(), Some(reason)));
                     }
                 }
             }
@@ -380,6 +377,7 @@ impl Listing {
                     from,
                     attrs,
                 },
+                None,
                 None,
             ))
         };
@@ -572,12 +570,17 @@ impl Api {
 }
 
 fn as_lines(routes: Listed) -> Bytes {
-    json_lines(routes.into_iter().filter_map(|(route, reason)| {
-        Some(Route {
-            reason,
-            ..readable(&route)?
-        })
-    }))
+    json_lines(
+        routes
+            .into_iter()
+            .filter_map(|(route, nlri_fields, reason)| {
+                Some(Route {
+                    nlri_fields,
+                    reason,
+                    ..readable(&route)?
+                })
+            }),
+    )
 }
 
 fn no_session(peer: IpAddr) -> Failure {
@@ -610,7 +613,7 @@ pub(crate) async fn list(
             let mut walk = Walk::new();
             while matches!(matching, Match::Longest) && !walk.is_over() {
                 let pages = api.next_pages(&listing, &mut walk, |it| it).await?;
-                for (route, _) in pages.iter().flatten() {
+                for (route, ..) in pages.iter().flatten() {
                     listing
                         .within
                         .iter_mut()
