@@ -5,6 +5,7 @@
 
 Promise: A13, "a node's death loses at most its last 0.25 s of events". It is row 1.23 of the admitted faults.
 Cause: only the main thread passes events on (stratus/src/api/events.rs), and a gap is told only while a silent node is still in service.
+HOW=back: the peers reconnect before it is killed.
 CONTROL=1: the thread does not hang."""
 
 from disks import *
@@ -21,6 +22,8 @@ def check(net):
     for it in leaving:
         it.send(message(3, b"\6\2"))
     time.sleep(3)
+    if os.environ.get("HOW") == "back":
+        assert all(plant.connect(it.address) for it in leaving)
     net.nodes[2].kill()
     time.sleep(15)
     told = plant.do(0, "events")[1]
