@@ -26,3 +26,22 @@ So the procedure now says to install first and restart afterwards, and how to wr
 **Wrong guesses.** That the members must give up the old key, when they need only give up trusting it. To sign the new authority with the old would need the old one's key, and would change the procedure.
 
 **Closed** by [the cluster's id](../cluster-identity.md), which replaced the fix above. Empty disks form no cluster. Images of former nodes that no member reaches are a stated assumption. The test is `former_nodes_wait_with_empty_disks_and_with_images_if_they_are_called`.
+
+## Images that no member reaches
+
+A second reader pointed out that such images still share the peers' segment with the cluster, which announces its ingress addresses there four times a second.
+
+**The fix.** Under `link` steering, every starting node listens for that until it is in a cluster, as [a new one](bug-993-forgotten-shadow.md) did already. It is no founder until 10 s after the last announcement from a MAC that no hello has named. It may still join.
+The innocent situations are these:
+
+- Its own cluster announces, and then loses its majority. A hello has named that MAC, or does when that node is back. A node without a lease announces nothing, so any other wait ends.
+- It is a shadow, or has handed its sessions over. That is judged by the newest record that it has heard of, and not by its own disk.
+- Its file is a draft with another cluster's address. An address counts only if the saved configuration has it too.
+
+**The test.** The case `images_form_a_second_cluster.py`. Before, two clusters served, and the client's session was reset. With `HOW=own`, two nodes of three restart beside the third: nine such restarts took 3.2 to 4.7 s before, and 3.4 to 4.6 s after.
+
+**The cost.** A packet socket until the node has joined. Whoever announces the service address keeps the cluster down after a loss of power, but such a host takes the peers' packets anyway.
+If the images form first, it is the real cluster that waits, and says for which MAC (`HOW=first`).
+
+**What is left.** Images that boot at the same time as the cluster, or on another segment, hear nothing that a cluster's own cold start would not (`HOW=together`, which is expected to fail). Nothing on their disks or links differs from that start, which must succeed.
+Under `routed` steering only a ping could tell, and its answer does not say whether the node's own cluster has sent it. Every restart of a majority would then wait 10 s longer, so that was not done.
