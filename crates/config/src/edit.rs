@@ -81,7 +81,7 @@ impl Config {
     /// This earlier configuration with the addresses that are `kept` from the `present` one.
     ///
     /// Another IP address may be another machine's, so such a node also keeps its zone, interface and gateways,
-    /// with their pins. What it takes from `[steering]` in both versions goes back with that,
+    /// pinned as they now are. What it takes from `[steering]` in both versions goes back with that,
     /// unless every node has moved: that table then describes another site.
     pub fn with_present_places(
         &self,
@@ -96,7 +96,7 @@ impl Config {
         self.edit(|document| {
             set_addresses(document, kept)?;
             let written = crate::own::entries_of::<toml::Table>(present.text())?;
-            let mut pins = BTreeMap::new();
+            let mut gateways = Vec::<IpAddr>::new();
             for entry in node_entries(document)? {
                 let old = self.node(entry.get("name")?.as_str()?)?;
                 if !has_moved(old) {
@@ -116,11 +116,14 @@ impl Config {
                     set_gateways(entry, new);
                 }
                 if keeps_gateways {
-                    let pinned = present.steering.gateway_macs.iter();
-                    pins.extend(pinned.filter(|it| new.gateways.contains(it.0)));
+                    gateways.extend(&new.gateways);
                 }
             }
-            set_pins(document, pins)
+            let pins = &present.steering.gateway_macs;
+            drop_pins(document, |it| {
+                gateways.contains(it) && !pins.contains_key(it)
+            });
+            set_pins(document, pins.iter().filter(|it| gateways.contains(it.0)))
         })
     }
 
@@ -313,16 +316,17 @@ fn drop_unused_pins(document: &mut DocumentMut) -> Option<()> {
     let steering = document.get_mut("steering");
     if let Some(steering) = steering.and_then(Item::as_table_like_mut) {
         used.extend(gateways_of(steering));
-        if let Some(pins) = steering
-            .get_mut("gateway_macs")
-            .and_then(Item::as_table_like_mut)
-        {
-            let mut unused = Vec::from_iter(pins.iter().map(|(key, _)| key.to_owned()));
-            unused.retain(|key| !key.parse().is_ok_and(|it| used.contains(&it)));
-            unused.iter().for_each(|key| _ = pins.remove(key));
-        }
     }
+    drop_pins(document, |it| !used.contains(it));
     Some(())
+}
+
+fn drop_pins(document: &mut DocumentMut, goes: impl Fn(&IpAddr) -> bool) {
+    if let Some(pins) = pins_in(document) {
+        let mut keys = Vec::from_iter(pins.iter().map(|(key, _)| key.to_owned()));
+        keys.retain(|key| key.parse().ok().as_ref().is_none_or(&goes));
+        keys.iter().for_each(|key| _ = pins.remove(key));
+    }
 }
 
 fn set_zone(entry: &mut dyn TableLike, node: &crate::Node) {
@@ -489,4 +493,26 @@ fn nodes_that_have_all_moved_keep_what_is_common_too() {
     assert_eq!(result.nodes, present.nodes);
     let pin = |it: &Config| it.steering.gateway_macs[&present.nodes[0].gateways[0]];
     assert_eq!(pin(&result), pin(&present));
+}
+
+/// Bug 1603.
+#[test]
+fn a_kept_gateway_gets_no_pin_back() {
+    let at_site = |n: u8, pins: &str| {
+        let text = format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}\n\
+             [steering]\ninterface = 'e'\n{pins}\n\
+             [[node]]\nname = 'a'\naddress = '10.1.{n}.1:1'\ngateways = ['10.0.0.1']\n\
+             [[node]]\nname = 'b'\naddress = '10.1.0.2:1'\ngateways = ['10.0.0.2']"
+        );
+        Config::parse(&text).unwrap()
+    };
+    let pin = |n: u8| format!("gateway_macs.'10.0.0.{n}' = '02:00:00:00:00:0{n}'\n");
+    let present = at_site(2, "");
+    let kept = crate::addresses_of(present.text()).unwrap();
+    let result = at_site(1, &(pin(1) + &pin(2))).with_present_places(&present, &kept);
+    assert_eq!(
+        result.unwrap().steering.gateway_macs,
+        at_site(2, &pin(2)).steering.gateway_macs
+    );
 }
