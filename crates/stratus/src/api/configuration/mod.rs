@@ -89,7 +89,7 @@ impl Api {
         }
         if !matches!(terms, Terms::Rollback { .. }) {
             self.handle.submit(Change::CheckDisks).await??;
-            self.require_room_on_disks(new).await?;
+            self.require_room_on_disks(&old.config, new).await?;
         }
         // A rollback must not wait for a node that does not answer.
         let diff = match self.diff(&old.config, new).await {
@@ -123,10 +123,10 @@ impl Api {
         Ok(outcome)
     }
 
-    /// The history keeps the old text, so the state grows by the new one.
-    async fn require_room_on_disks(&self, new: &Config) -> Result<(), Failure> {
+    /// The history keeps the old text, so the state grows by the new one, unless they are the same.
+    async fn require_room_on_disks(&self, old: &Config, new: &Config) -> Result<(), Failure> {
         let (map, bytes) = (self.view().await?.map, new.text().len() as u64);
-        if bytes < DISK_BLOCK_BYTES {
+        if bytes < DISK_BLOCK_BYTES || new.text() == old.text() {
             return Ok(());
         }
         let poll = self.ask_all::<bool>(&map, Question::LacksRoom(bytes)).await;
