@@ -2,6 +2,8 @@
 
 use ids::ClusterId;
 use toml_edit::{DocumentMut, Item, table, value};
+use toml_parser::Source;
+use toml_parser::lexer::TokenKind;
 
 use crate::Error;
 use crate::check::Checked;
@@ -40,7 +42,8 @@ pub fn with_identity(text: &str, id: ClusterId, is_standalone: bool) -> Result<S
 /// So an id counts also if its key or heading is mistyped.
 pub fn identity_of(text: &str) -> Result<Option<ClusterId>, Error> {
     let (mut ids, mut heading) = (Vec::new(), None);
-    for line in text.lines().filter_map(|it| it.split('#').next()) {
+    let lines = around_long_values(text).into_iter().flat_map(str::lines);
+    for line in lines.filter_map(|it| it.split('#').next()) {
         let words = line.split(|c: char| c.is_whitespace() || "\u{feff}[]{}=,.:'\"".contains(c));
         let words = || words.clone().filter(|it| !it.is_empty());
         let first = words().next();
@@ -68,6 +71,30 @@ pub fn identity_of(text: &str) -> Result<Option<ClusterId>, Error> {
             "keep one line `id` under [cluster], with the id that the other nodes now have",
         )),
     }
+}
+
+/// The parts of a file around the values that are strings of several lines, such as a description.
+/// If a string is left open, no one can tell which lines are inside, so all of them count.
+fn around_long_values(text: &str) -> Vec<&str> {
+    let (mut parts, mut start, mut is_value) = (Vec::new(), 0, false);
+    for token in Source::new(text).lex() {
+        let span = token.span();
+        if let TokenKind::MlBasicString | TokenKind::MlLiteralString = token.kind() {
+            let (quotes, rest) = text[span.start()..span.end()].split_at(3);
+            if !rest.ends_with(quotes) {
+                return vec![text];
+            }
+            if is_value && rest.contains('\n') {
+                parts.push(&text[start..span.start()]);
+                start = span.end();
+            }
+        }
+        if token.kind() != TokenKind::Whitespace {
+            is_value = token.kind() == TokenKind::Equals;
+        }
+    }
+    parts.push(&text[start..]);
+    parts
 }
 
 /// A configuration with the `[cluster]` and the nodes of another. None unless both are valid TOML.
@@ -112,4 +139,28 @@ fn the_keys_are_written_and_replaced_however_the_file_is_laid_out() {
         }
     }
     assert!(crate::Config::parse(&format!("{router}\ncluster.id = '7'")).is_err());
+}
+
+/// Bug 1607.
+#[test]
+fn a_text_of_several_lines_says_nothing_about_the_id() {
+    let (id, other) = (ClusterId(7), ClusterId(8));
+    let own = format!("[cluster]\nid = '{id}'\n");
+    for quotes in ["'", "\""].map(|it| it.repeat(3)) {
+        let quotes = quotes.as_str();
+        let peer = |text: &str, end| format!("[[peer]]\ndescription = {quotes}\n{text}\n{end}\n");
+        for text in ["[cluster B] #2\ncircuit id 4711", &format!("id {other}")] {
+            assert_eq!(identity_of(&peer(text, quotes)).unwrap(), None);
+            let file = peer(text, quotes) + &own;
+            assert_eq!(identity_of(&file).unwrap(), Some(id));
+        }
+        for file in [
+            peer("left open", "") + &own,
+            peer("left open", "") + &own + &peer("closed", quotes),
+            format!("{quotes}\n{own}{quotes}"),
+            format!("[cluster]\nid = {quotes}{id}{quotes}"),
+        ] {
+            assert_eq!(identity_of(&file).unwrap(), Some(id), "{file}");
+        }
+    }
 }
