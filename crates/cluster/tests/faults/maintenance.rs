@@ -355,3 +355,21 @@ fn the_hold_time_of_a_session_that_has_ended_is_not_waited_for() {
     world.run(ms(10_000));
     assert_eq!(world.status(0).longest_hold_time, ms(90_000));
 }
+
+/// Bug 1608.
+#[test]
+fn an_addition_that_a_drain_bars_names_its_remedy() {
+    let mut world = World::new(3, 7);
+    world.file = settings(0..1, "one");
+    world.start(0);
+    world.settle();
+    force(&mut world, 0, Change::Drain(id(0))).unwrap();
+    let refusal = world.configure(0, settings(0..3, "more")).unwrap_err();
+    let told = refusal.to_string();
+    assert!(
+        told.contains("node undrain") && !told.contains("remove"),
+        "{told}"
+    );
+    world.change(0, Change::Undrain(id(0))).unwrap();
+    world.configure(0, settings(0..3, "more")).unwrap();
+}
