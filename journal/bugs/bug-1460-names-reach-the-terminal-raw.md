@@ -6,7 +6,7 @@
 
 **The cause.** Only some texts were cleaned, each at its source.
 
-**The fix.** The command replaces control characters in every answer that it prints whole. Streamed listings and errors are not cleaned.
+**The fix.** The command replaces control characters in every answer that it prints whole. Bug 1609 added streamed listings and errors.
 
 **The test.** The case `names_reach_the_terminal_raw.py`.
 

@@ -25,6 +25,7 @@ mod reactor;
 mod run;
 mod runtime;
 mod sys;
+mod terminal;
 mod threads;
 mod upgrade;
 mod uplinks;
@@ -46,7 +47,7 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", terminal::harmless(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -24,6 +24,7 @@ use crate::api;
 use crate::api::http::socket;
 use crate::api::model::{Outcome, Problem, SocketPath};
 use crate::api::{ADMIN_TOKEN, READER_TOKEN};
+use crate::terminal::harmless;
 
 type Sender = SendRequest<Full<Bytes>>;
 
@@ -331,7 +332,7 @@ impl Call<'_> {
             if !json {
                 let items = serde_json::Deserializer::from_slice(&out).into_iter();
                 let lines = items.map(|item| item.map(|item| text(&item)));
-                out = lines.collect::<Result<String, _>>()?.into_bytes();
+                out = harmless(&lines.collect::<Result<String, _>>()?).into_bytes();
             }
             Ok(std::io::stdout().write_all(&out)?)
         };
@@ -343,14 +344,6 @@ impl Call<'_> {
 fn whole_lines(pending: &mut Vec<u8>) -> Vec<u8> {
     let last = pending.iter().rposition(|&byte| byte == b'\n');
     pending.drain(..last.map_or(0, |it| it + 1)).collect()
-}
-
-/// Names from a file may hold what a terminal would obey.
-fn harmless(text: &str) -> String {
-    text.replace(
-        |it: char| it.is_control() && !it.is_ascii_whitespace(),
-        "\u{fffd}",
-    )
 }
 
 #[cfg(test)]
