@@ -149,6 +149,17 @@ pub(super) fn range(text: &str) -> Option<IpNet> {
     (text.parse().ok()).or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from))
 }
 
+/// An IPv6 address has several spellings, which all name one neighbor.
+#[derive(Default)]
+pub(super) struct Spellings<'a>(BTreeMap<IpAddr, &'a str>);
+
+impl<'a> Spellings<'a> {
+    /// How this name was spelled when it first came.
+    pub(super) fn first(&mut self, name: &'a str) -> &'a str {
+        (name.parse()).map_or(name, |address| self.0.entry(address).or_insert(name))
+    }
+}
+
 /// Written as an address, or as a number.
 pub(super) fn identifier(text: &str) -> Option<Ipv4Addr> {
     (text.parse().ok()).or_else(|| text.parse().ok().map(Ipv4Addr::from_bits))

@@ -10,6 +10,7 @@ const SPARES_ROUTES: &str =
 pub(super) const NO_INCLUDES: &str = "included files are not read; put their text in its place";
 pub(super) const NO_GROUPS: &str =
     "groups are not expanded; import what `show configuration | display inheritance` prints";
+pub(super) const COMPUTED_AS: &str = "the AS is not a plain number, so the peer's role is unknown; write the number, and import again";
 pub(super) const ONE_TABLE: &str = "Stratus has one table for each family, which all peers share";
 
 /// `harmless` has the beginnings of the statements that neither filter nor change routes.
@@ -23,5 +24,5 @@ pub(super) fn reason(words: &[&str], harmless: &[&str]) -> &'static str {
 }
 
 pub(super) fn bars_the_file(note: &Note) -> bool {
-    [UNKNOWN, NO_INCLUDES, NO_GROUPS, ONE_TABLE].contains(&&*note.reason)
+    [UNKNOWN, NO_INCLUDES, NO_GROUPS, COMPUTED_AS, ONE_TABLE].contains(&&*note.reason)
 }

@@ -686,3 +686,54 @@ fn bird_keeps_its_zeros_and_drops_its_martians() {
     );
     assert!(imported(&text).0.router.disabled_peers.is_empty());
 }
+
+/// Bug 1605.
+#[test]
+fn an_address_is_one_neighbor_however_it_is_spelled() {
+    let in_frr = frr(
+        "neighbor 2001:db8::1 remote-as internal\nneighbor 2001:db8::1 update-source 2001:db8::9
+neighbor OTHER route-map M in\nneighbor OTHER timers 3 9\nno neighbor OTHER enforce-first-as",
+        "route-map M deny 10",
+    );
+    let in_junos = junos(
+        "GROUP neighbor 2001:db8::1 local-address 2001:db8::9\nGROUP neighbor 2001:db8::1 passive
+GROUP neighbor OTHER import M\nGROUP neighbor OTHER hold-time 9
+deactivate protocols bgp group g neighbor OTHER passive
+set policy-options policy-statement M then reject",
+    );
+    for text in [in_frr, in_junos] {
+        let spelled = |other| result(&text.replace("OTHER", other)).text;
+        let group = exact(&text.replace("OTHER", "2001:db8::1"), "2001:db8::1");
+        assert!(passed(&group.import, "16.0.0.0/24", plain()).is_none());
+        for other in ["2001:DB8::1", "2001:0db8:0:0:0:0:0:1"] {
+            assert_eq!(spelled(other), spelled("2001:db8::1"));
+        }
+    }
+}
+
+/// Bug 1606.
+#[test]
+fn a_value_that_cannot_be_read_is_not_taken_for_another() {
+    let defined = "define SUM = 64000 + 1; define NONE = 1 - 1; define OFF = 0;";
+    for options in [
+        "neighbor as SUM; ipv4;",
+        "neighbor as (64000 + 1); ipv4;",
+        "neighbor as 0xfa01; ipv4;",
+        "local as SUM; ipv4;",
+        "disabled NONE; ipv4;",
+        "rr client (1 - 1); ipv4;",
+        "passive 0x0; ipv4;",
+        "bfd NONE; ipv4;",
+        "ipv4 { add paths NONE; };",
+    ] {
+        assert!(is_refused(&bird(defined, options)), "{options}");
+    }
+    let plainly = |options| result(&bird(defined, options)).text;
+    assert_eq!(
+        plainly("disabled 00; connect retry time SUM; ipv4 { add paths OFF; };"),
+        plainly("ipv4;")
+    );
+    assert!(is_refused(&junos("GROUP type ext")));
+    let used = "neighbor 10.0.0.1 route-map M i";
+    assert!(is_refused(&frr_map(used, "", "")));
+}

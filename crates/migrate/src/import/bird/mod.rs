@@ -15,7 +15,7 @@ use super::draft::{
 };
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
-use super::unknown::{self, ONE_TABLE};
+use super::unknown::{self, COMPUTED_AS, ONE_TABLE};
 use expression::{Function, Scope, Tokens};
 
 const SIGNS: [&str; 27] = [
@@ -107,8 +107,14 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
     Ok(reader.draft)
 }
 
-fn is_on(words: &[&str]) -> bool {
-    !matches!(words, [.., "off" | "no" | "0"])
+/// What the words after a switch say. None for an expression, which BIRD takes there too.
+fn switch(words: &[&str]) -> Option<bool> {
+    match words {
+        [] | ["on" | "yes"] => Some(true),
+        ["off" | "no"] => Some(false),
+        [number] => Some(number.parse::<u32>().ok()? != 0),
+        _ => None,
+    }
 }
 
 fn family(words: &[&str]) -> Option<Family> {
@@ -235,16 +241,21 @@ impl<'a> Reader<'a> {
         session
     }
 
+    /// With the values of constants. A value of several words gives an empty one.
+    fn words(&self, option: &Statement<'a>) -> Vec<&'a str> {
+        let words = option.head.chunks(1).map(|it| self.scope.word(it));
+        words.map(Option::unwrap_or_default).collect()
+    }
+
     fn option(&mut self, option: &Statement<'a>, session: &mut Session<'a>) -> Option<()> {
-        let word = |token| {
-            self.scope
-                .word(std::slice::from_ref(token))
-                .unwrap_or_default()
-        };
-        let words = Vec::from_iter(option.head.iter().map(word));
+        let words = self.words(option);
         let after = |key| words.iter().skip_while(|it| **it != key).nth(1);
         let asn = after("as").and_then(|it| it.parse().ok());
-        let (neighbor, on) = (&mut session.neighbor, is_on(&words));
+        if matches!(words[..], ["local" | "neighbor", ..]) && after("as").is_some() && asn.is_none()
+        {
+            self.note(option, COMPUTED_AS);
+        }
+        let neighbor = &mut session.neighbor;
         let number = |text: &str| text.parse::<u32>().ok();
         match words[..] {
             ["local", "role", role] => neighbor.set(
@@ -266,33 +277,33 @@ impl<'a> Reader<'a> {
                 neighbor.asn = asn.or(neighbor.asn);
                 session.is_external |= words.contains(&"external");
             }
-            ["rr", "client", ..] => session.is_client = on,
+            ["rr", "client", ref on @ ..] => session.is_client = switch(on)?,
             ["rr", "cluster", "id", id] => {
  self.draft.set_cluster_id(neighbor, id)?;
  session.has_cluster_id = true;
 }
             ["description", text] => neighbor.description = Some(text.to_owned()),
-            ["disabled", ..] => neighbor.is_disabled = on,
+            ["disabled", ref on @ ..] => neighbor.is_disabled = switch(on)?,
             ["hold", "time", seconds] => neighbor.set("hold_time", number(seconds)?),
             ["password", password] if matches!(self.scope.value(&option.head[1..]), [it] if it.is_quoted) => {
                 neighbor.set("password", password)
             }
             ["password", ..] => self.note(option, "its value is not in this file; put it in the peer's or the group's `password_file`"),
-            ["bfd", ..] => {
-                neighbor.set("bfd.enabled", on);
-                neighbor.set("bfd.graceful", words.contains(&"graceful"));
+            ["bfd", ref mode @ ..] => {
+                neighbor.set("bfd.enabled", mode == ["graceful"] || switch(mode)?);
+                neighbor.set("bfd.graceful", mode == ["graceful"]);
                 if option.block.is_some() {
                     self.note(option, OWN_BFD);
                 }
             }
-            ["passive", ..] => neighbor.set("passive", on),
-            ["graceful", "restart"] | ["graceful", "restart", _] => {
-                neighbor.set("graceful_restart", on);
-                neighbor.restarts = on && words.last() != Some(&"aware");
-            }
+            ["passive", ref on @ ..] => neighbor.set("passive", switch(on)?),
             ["graceful", "restart", "time", seconds] => neighbor.restart_time = number(seconds)?,
-            ["enforce", "first", "as", ..] => neighbor.set("enforce_first_as", on),
-            ["require", "roles", ..] => neighbor.set("require_role", on),
+            ["graceful", "restart", ref mode @ ..] => {
+                neighbor.restarts = mode != ["aware"] && switch(mode)?;
+                neighbor.set("graceful_restart", neighbor.restarts || mode == ["aware"]);
+            }
+            ["enforce", "first", "as", ref on @ ..] => neighbor.set("enforce_first_as", switch(on)?),
+            ["require", "roles", ref on @ ..] => neighbor.set("require_role", switch(on)?),
             ["allow", "local", "as"] => neighbor.set("allowas_in", 10),
             ["allow", "local", "as", times] => neighbor.set("allowas_in", number(times)?.min(10)),
             _ if let Some(family) = family(&words) => {
@@ -415,21 +426,23 @@ impl<'a> Reader<'a> {
         self.tables.entry(family).or_insert_with(|| name.to_owned()) == name
     }
 
-    fn channel_option(&mut self, option: &Statement, family: Family, neighbor: &mut Neighbor) {
-        let words = option.words();
+    fn channel_option(&mut self, option: &Statement<'a>, family: Family, neighbor: &mut Neighbor) {
+        let words = self.words(option);
         match words[..] {
-            ["add", "paths", ref mode @ ..] => {
+            ["add", "paths", ref mode @ ..]
+                if matches!(mode, ["rx" | "tx"]) || switch(mode).is_some() =>
+            {
                 neighbor.received_paths.remove(&family);
                 neighbor.sent_paths.remove(&family);
-                let has = |other_way| is_on(mode) && mode != [other_way];
+                let has = |other_way| switch(mode) != Some(false) && mode != [other_way];
                 neighbor.received_paths.extend(has("tx").then_some(family));
                 neighbor
                     .sent_paths
                     .extend(has("rx").then(|| (family, "all".into())));
             }
-            ["validate", ..] => neighbor.validates_flowspec |= is_on(&words),
+            ["validate", ref on @ ..] => neighbor.validates_flowspec |= switch(on) != Some(false),
             ["next", "hop", "keep"] | ["next", "hop", "keep", "on" | "yes"] => {}
-            ["next", "hop", "self" | "address", ..] if is_on(&words) => {
+            ["next", "hop", "self" | "address", ref on @ ..] if switch(on) != Some(false) => {
                 self.note(option, FORWARDS_NOTHING)
             }
             ["table", "master4" | "master6"] if Family::UNICAST.contains(&family) => {}

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bgp::Family;
 
-use crate::import::draft::{Draft, NO_FAMILY, as_number};
+use crate::import::draft::{Draft, NO_FAMILY, Spellings, as_number};
 use crate::import::unknown;
 
 /// How the statements and sections begin that have nothing to do with BGP. The last two head `show running-config`.
@@ -99,6 +99,7 @@ enum Section<'a> {
 
 pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorted<'a>> {
     let (mut sorted, mut section) = (Sorted::default(), Section::Other);
+    let mut spellings = Spellings::default();
     for (number, text) in (1..).zip(text.lines()) {
         let (is_indented, text) = (text.starts_with(char::is_whitespace), text.trim());
         let mut line = Line {
@@ -129,6 +130,9 @@ pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorte
             (Some(next), _) => section = next,
             (None, Section::Bgp(Some(family))) => {
                 line.family = family;
+                if let ["neighbor", name, ..] | ["no", "neighbor", name, ..] = &mut line.words[..] {
+                    *name = spellings.first(name);
+                }
                 sorted.bgp.push(line);
             }
             (None, Section::RouteMap(name, sequence)) => {

@@ -270,7 +270,7 @@ impl<'a> Session<'a> {
             [
                 kind @ ("prefix-list" | "filter-list" | "route-map"),
                 name,
-                direction,
+                direction @ ("in" | "out"),
             ] => {
                 channel.filters.insert((direction, kind), name);
             }

@@ -1,5 +1,6 @@
 //! Both forms of a Junos configuration, as the `set` lines that they come to.
 
+use crate::import::draft::Spellings;
 use crate::import::tokens::{self, Token, statements};
 
 #[derive(Clone)]
@@ -9,11 +10,17 @@ pub(super) struct Line<'a> {
 }
 
 pub(super) fn split(text: &str) -> anyhow::Result<Vec<Token<'_>>> {
-    let tokens = tokens::split(text, &["{", "}", "[", "]", ";"], Some('\\'))?;
+    let mut tokens = tokens::split(text, &["{", "}", "[", "]", ";"], Some('\\'))?;
     if let Some(pager) = (tokens.iter()).find(|it| !it.is_quoted && it.text.starts_with("---(more"))
     {
         let line = pager.line;
         anyhow::bail!("line {line} has the pager's prompt; save `show configuration | no-more`");
+    }
+    let (mut spellings, mut is_name) = (Spellings::default(), false);
+    for token in &mut tokens {
+        if std::mem::replace(&mut is_name, token.is("neighbor")) {
+            token.text = spellings.first(token.text);
+        }
     }
     let lines = tokens.chunk_by(|a, b| a.line == b.line);
     Ok(Vec::from_iter(

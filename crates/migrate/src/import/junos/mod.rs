@@ -288,7 +288,9 @@ impl<'a> Session<'a> {
         let (neighbor, number) = (&mut self.neighbor, |text: &str| text.parse::<u32>().ok());
         match *words {
             [] => {}
-            ["type", kind] => self.is_external = Some(kind == "external"),
+            ["type", kind @ ("internal" | "external")] => {
+                self.is_external = Some(kind == "external")
+            }
             ["cluster", id] => {
                 draft.set_cluster_id(neighbor, id)?;
                 self.is_client = true;
