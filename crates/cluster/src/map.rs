@@ -35,7 +35,7 @@ pub enum RestartStage {
     /// They are sent no routes, unless they are restarting too.
     #[default]
     DeferringRoutes,
-    /// That goes only for unicast routes, which wait for the ROAs.
+    /// That goes only for unicast routes, which wait until all nodes have validated them.
     DeferringUnicast,
     /// They are sent routes, but no End-of-RIB.
     AwaitingTables,

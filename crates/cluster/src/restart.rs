@@ -4,6 +4,7 @@
 //! It ends when the Loc-RIB has the routes of the peers that the nodes remember. Each node answers
 //! for its own list of those, and for its own shards. A majority must, so one empty disk does no harm.
 //! The nodes answer twice: first without the peers that wait for our End-of-RIB, and then with them.
+//! If unicast routes wait for ROAs, they answer once before that, for no peer.
 
 use ids::{MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,8 @@ pub enum RestartFinding {
     RoutesAreDue,
     /// So they have, but for those that ROAs may concern.
     OnlyUnicastWaits,
-    /// This node's shards have decided on the tables of all the peers that it knows.
+    /// This node's shards have decided on the tables of all the peers that it knows. While unicast
+    /// routes are deferred, it says only that they have decided on those that were held back for the ROAs.
     Ready(NodeId),
     /// The nodes have not all become ready, although no input is awaited any more.
     Timeout,
@@ -66,6 +68,11 @@ impl RestartReport {
                 }
             }
             RestartFinding::RoutesAreDue => {
+                if let Some(ready) = &mut restart.ready
+                    && restart.stage == RestartStage::DeferringUnicast
+                {
+                    ready.clear();
+                }
                 restart.stage = restart.stage.max(RestartStage::AwaitingTables)
             }
             RestartFinding::OnlyUnicastWaits => {
@@ -77,9 +84,8 @@ impl RestartReport {
     }
 
     fn count_ready(self, node: NodeId, map: &mut Map) {
-        let [was_last, is_last] =
-            [self.stage, map.restart.stage].map(|it| it == RestartStage::AwaitingRestartingPeers);
-        let Some(mut ready) = map.restart.ready.take_if(|_| was_last == is_last) else {
+        let [asked, next] = [self.stage, map.restart.stage].map(after_vote);
+        let Some(mut ready) = map.restart.ready.take_if(|_| asked == next) else {
             return;
         };
         // A node that has been given a shard since must answer for that too.
@@ -94,10 +100,21 @@ impl RestartReport {
             2 * ready.len() > map.nodes.len() && map.in_service().all(|it| ready.contains_key(&it));
         if !are_all_ready {
             map.restart.ready = Some(ready);
-        } else if !is_last {
-            map.restart.stage = RestartStage::AwaitingRestartingPeers;
+        } else if let Some(next) = next {
+            map.restart.stage = next;
             map.restart.ready = Some(Default::default());
         }
+    }
+}
+
+/// What follows once all nodes are ready, unless that ends the restart.
+fn after_vote(stage: RestartStage) -> Option<RestartStage> {
+    match stage {
+        RestartStage::DeferringUnicast => Some(RestartStage::AwaitingTables),
+        RestartStage::DeferringRoutes | RestartStage::AwaitingTables => {
+            Some(RestartStage::AwaitingRestartingPeers)
+        }
+        RestartStage::AwaitingRestartingPeers => None,
     }
 }
 
@@ -155,6 +172,23 @@ mod tests {
         let first = NAMES.map(|it| RestartReport::new(map, Ready(NodeId::of(it))));
         (first.iter().chain(&first)).for_each(|it| it.apply(map));
         assert_eq!(NAMES.map(|it| runs_after(map, it)), [true, true, false]);
+    }
+
+    /// Bug 1585.
+    #[test]
+    fn unicast_routes_wait_for_all_nodes_whose_answers_count_for_no_table() {
+        for is_cut_short in [false, true] {
+            let map = &mut first_map(&NAMES);
+            map.restart.stage = RestartStage::DeferringUnicast;
+            let [a, b, c] = NAMES.map(|it| RestartReport::new(map, Ready(NodeId::of(it))));
+            let due = RestartReport::new(map, RestartFinding::RoutesAreDue);
+            [a, b].into_iter().for_each(|it| it.apply(map));
+            assert_eq!(map.restart.stage, RestartStage::DeferringUnicast);
+            if is_cut_short { due } else { c }.apply(map);
+            [a, b, c].into_iter().for_each(|it| it.apply(map));
+            assert!(runs_after(map, "c"));
+            assert_eq!(map.restart.stage, RestartStage::AwaitingTables);
+        }
     }
 
     #[test]

@@ -50,6 +50,8 @@ struct Wait {
     is_partial: bool,
     /// The least that an awaited peer must have sent.
     needed: Table,
+    /// It is for the vote that lets unicast routes go, which awaits no peer.
+    is_for_roas: bool,
     /// Since when the time of every input has been up.
     overdue_since: Option<Instant>,
     stage: Stage,
@@ -301,24 +303,32 @@ impl Deferral {
             })
             .any(|it| decider.shards.lacks_costs_of(it));
         let has_all = !awaits_peers && decider.has_reviewed_all() && !awaits_costs;
+        let is_for_roas = restart.stage == RestartStage::DeferringUnicast;
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,
             is_partial: restart.is_partial,
             needed,
+            is_for_roas,
             overdue_since: None,
             stage: Stage::Receiving,
             on_demand: None,
         });
-        if std::mem::replace(&mut wait.needed, needed) != needed {
+        if (wait.needed, wait.is_for_roas) != (needed, is_for_roas) {
+            (wait.needed, wait.is_for_roas) = (needed, is_for_roas);
             wait.stage = Stage::Receiving;
         }
         let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
         let on_demand = on_demand.filter(|_| has_all && has_time && self.known.has_served);
         let is_quiet = wait.is_quiet(on_demand, now);
-        wait.advance(has_all && is_quiet, decider, table);
+        let may_advance = match is_for_roas {
+            // Later sweeps are not of the routes that were held back.
+            true => decider.has_reviewed_all() || wait.stage != Stage::Receiving,
+            false => has_all && is_quiet,
+        };
+        wait.advance(may_advance, decider, table);
         wait.overdue_since = is_overdue.then(|| wait.overdue_since.unwrap_or(now));
-        // While validated routes are held back, other unicast routes would replace better ones that clients have kept.
-        let (stage, finding) = match decider.shards.awaits_roas() && view.config.validates() {
+        // Until all nodes have decided on the validated routes, others would replace better ones that clients have kept.
+        let (stage, finding) = match view.config.validates() {
             true => (
                 RestartStage::DeferringUnicast,
                 RestartFinding::OnlyUnicastWaits,

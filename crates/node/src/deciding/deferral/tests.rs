@@ -485,3 +485,24 @@ fn routes_wait_for_the_costs_of_a_producer_that_owes_no_end_of_rib() {
         assert_eq!(node.stage_after(10), Some(stage));
     }
 }
+
+/// Bug 1585.
+#[test]
+fn one_node_with_roas_lets_no_unicast_route_go_and_an_absent_peer_holds_none_back() {
+    let rest = "rpki.caches = ['127.0.0.1:323']
+        policy.in = { default = 'accept', term = [{ match.rpki = ['invalid'], then.action = 'reject' }] }";
+    let mut node = Node::with(", import = 'in'", rest).restarted();
+    assert_eq!(node.stage_after(17), Some(RestartStage::DeferringUnicast));
+    // This one awaits no ROAs.
+    node.decider = Node::new().decider;
+    let first = (1..100).find_map(|it| {
+        (node.deferral).tick(
+            &node.view,
+            (&node.decider, &node.table),
+            node.now + it * TICK,
+        )
+    });
+    let vote = RestartReport::new(&node.view.map, RestartFinding::Ready(node.view.me));
+    assert!(matches!(first, Some(Request::Restart(it)) if it == vote));
+    assert_eq!(node.stage_after(6), Some(RestartStage::AwaitingTables));
+}
