@@ -506,3 +506,36 @@ fn one_node_with_roas_lets_no_unicast_route_go_and_an_absent_peer_holds_none_bac
     assert!(matches!(first, Some(Request::Restart(it)) if it == vote));
     assert_eq!(node.stage_after(6), Some(RestartStage::AwaitingTables));
 }
+
+/// Bug 1580.
+#[test]
+fn a_restarting_peer_waits_for_a_vote_on_each_table_that_has_ended_but_not_for_a_growing_one() {
+    let [growing, second, other] = [9, 10, 11].map(|it| IpAddr::from([10, 0, 0, it]));
+    // An earlier vote, for another restarting peer, does not cover the table.
+    for has_voted in [false, true] {
+        let mut node = Node::new();
+        (node.deferral.known).follow(&BTreeSet::new(), &[growing, second, PEER].into());
+        let first = [10, 0, 0, 12].into();
+        for peer in [growing, second, other, first, PEER, CLIENT] {
+            node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
+        }
+        node.connect(growing, None);
+        node.connect(other, None);
+        node.is_restarting_after(1);
+        node.connect(second, Some(Table::Whole));
+        if has_voted {
+            node.connect_unfinished(first, Some(Table::Paused), Unfinished::Restarting);
+            assert!(!node.withholds_after(22, first));
+        }
+        node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+        node.connect_unfinished(PEER, None, Unfinished::Sending);
+        assert!(node.withholds_after(25, CLIENT));
+        node.connect(PEER, Some(Table::Whole));
+        // Its answer does not reach the log.
+        (node.deferral).tick(&node.view, (&node.decider, &node.table), node.now);
+        assert!(node.withholds_after(0, CLIENT) && !node.withholds_after(3, CLIENT));
+        let number = node.view.map.restart.number;
+        assert!(node.withholds_after(30, other));
+        assert_eq!(node.view.map.restart.number, number);
+    }
+}
