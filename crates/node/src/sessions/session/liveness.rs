@@ -36,6 +36,10 @@ pub(super) struct Liveness {
     recorded: Option<BfdUp>,
     /// BFD has failed and the session has yet to end. It says whether the peer had the C bit.
     failure: Option<bool>,
+    started: Instant,
+    /// The peer has been up since this time, as it has completed a handshake or answered our first poll.
+    /// Its other packets prove nothing of the kind, as an ingress node may have kept them.
+    was_up_after: Option<Instant>,
 }
 
 impl Liveness {
@@ -55,6 +59,8 @@ impl Liveness {
             turn: 0,
             recorded: up,
             failure: None,
+            started: now,
+            was_up_after: None,
         }
     }
 
@@ -292,12 +298,26 @@ impl Session {
         if bfd.silent_until.take().is_some() && is_still_up {
             bfd.machine.resume(packet, now);
         }
+        let was_up = bfd.is_up();
         bfd.machine.handle_packet(packet, now);
+        if bfd.is_up() && !was_up {
+            bfd.was_up_after = Some(now);
+        } else if bfd.is_up() && packet.is_final && packet.your_discriminator == bfd.discriminator {
+            bfd.was_up_after.get_or_insert(bfd.started);
+        }
         self.follow_bfd(out, now);
     }
 
-    pub(crate) fn handle_late_admin_down(&mut self, arrived: BfdPacket) {
-        if let Some((bfd, packet)) = self.bfd.as_mut().zip(Packet::parse(&arrived.bytes)) {
+    /// The peer has sent it at least `age` ago. It excuses nothing if the peer has been up since.
+    pub(crate) fn handle_late_admin_down(
+        &mut self,
+        arrived: BfdPacket,
+        age: Duration,
+        now: Instant,
+    ) {
+        if let Some((bfd, packet)) = self.bfd.as_mut().zip(Packet::parse(&arrived.bytes))
+            && bfd.was_up_after.is_none_or(|at| at + age <= now)
+        {
             bfd.machine.note_admin_down(packet);
         }
     }

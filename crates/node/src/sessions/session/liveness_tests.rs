@@ -397,12 +397,16 @@ fn a_late_admin_down_excuses_the_silence_that_follows_it_and_does_nothing_else()
     for is_back in [false, true] {
         let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|_| {});
         ends.run(SECOND);
-        ends.owner.handle_late_admin_down(BfdPacket {
-            peer: ends.owner.address(),
-            is_multihop: true,
-            ttl: 64,
-            bytes: ends.router.clone().shut_down().encode(),
-        });
+        ends.owner.handle_late_admin_down(
+            BfdPacket {
+                peer: ends.owner.address(),
+                is_multihop: true,
+                ttl: 64,
+                bytes: ends.router.clone().shut_down().encode(),
+            },
+            Duration::ZERO,
+            ends.now,
+        );
         ends.run(SECOND * is_back.into());
         assert!(ends.router_has_stayed_up());
         ends.is_heard = false;
@@ -491,5 +495,34 @@ fn a_successor_awaits_no_bfd_that_has_been_heard_or_switched_off() {
         (ends.owner).handle_config(&config(&format!("bfd.enabled = {is_heard}")));
         ends.run(SECOND);
         assert!(ends.owner.replica.awaited_bfd.is_none());
+    }
+}
+
+/// Bug 1583.
+#[test]
+fn an_admin_down_from_before_the_router_was_last_up_excuses_no_silence() {
+    for (moves, is_heard, age_s, is_excused) in [
+        (false, true, 4, false),
+        (false, true, 1, true),
+        (true, true, 4, false),
+        (true, true, 1, true),
+        (true, false, 4, true),
+    ] {
+        let mut ends = Ends::up("bfd.enabled = true", false, false);
+        if moves {
+            ends = ends.moved(|_| {});
+            ends.is_heard = is_heard;
+            ends.run(2 * SECOND);
+        }
+        let packet = BfdPacket {
+            peer: ends.owner.address(),
+            is_multihop: true,
+            ttl: 64,
+            bytes: ends.router.clone().shut_down().encode(),
+        };
+        (ends.owner).handle_late_admin_down(packet, age_s * SECOND, ends.now);
+        ends.is_heard = false;
+        ends.listen_for(SECOND);
+        assert_eq!(!ends.owner.fsm.has_ended(), is_excused, "{moves} {age_s}");
     }
 }

@@ -103,8 +103,15 @@ impl Slots {
         }
     }
 
-    pub(crate) fn handle_late_admin_down(&mut self, arrived: BfdPacket) {
-        self.with_bfd(arrived.peer, |it, _| it.handle_late_admin_down(arrived));
+    pub(crate) fn handle_late_admin_down(
+        &mut self,
+        arrived: BfdPacket,
+        age: Duration,
+        now: Instant,
+    ) {
+        self.with_bfd(arrived.peer, |it, _| {
+            it.handle_late_admin_down(arrived, age, now)
+        });
     }
 
     /// A connection with this peer is being opened. Its BFD may be about to expire, so it is answered ahead of our OPEN.

@@ -11,7 +11,7 @@ mod shutdowns;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::{NodeId, Role, slot_of};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ pub(crate) enum BfdMessage {
     /// From an ingress node to another: send me these probes at this address.
     Knock(IpAddr, Burst),
     /// From an ingress node to an owner that may have missed this packet.
-    LateAdminDown(BfdPacket),
+    LateAdminDown(BfdPacket, Duration),
 }
 
 pub(super) struct PeerBfd {
@@ -166,14 +166,16 @@ impl Steering {
                 let message = match packet.state() {
                     _ if view.map.role(from) < Role::Suspended => ToSessions::Bfd(packet),
                     Some(bfd::State::Up) => ToSessions::Bfd(packet),
-                    Some(bfd::State::AdminDown) => ToSessions::LateAdminDown(packet),
+                    Some(bfd::State::AdminDown) => {
+                        ToSessions::LateAdminDown(packet, Duration::ZERO)
+                    }
                     _ => return,
                 };
                 bus.tell_slot(slot_of(packet.peer), message);
             }
-            BfdMessage::LateAdminDown(packet) => {
+            BfdMessage::LateAdminDown(packet, age) => {
                 *self.bfd.received.entry(from).or_default() += 1;
-                bus.tell_slot(slot_of(packet.peer), ToSessions::LateAdminDown(packet));
+                bus.tell_slot(slot_of(packet.peer), ToSessions::LateAdminDown(packet, age));
             }
             BfdMessage::ToPeer(it) => {
                 door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
@@ -222,15 +224,19 @@ impl Steering {
         let Some((_, view)) = &self.door else {
             return;
         };
-        let due = self.bfd.shutdowns.recent(now).filter_map(|(packet, told)| {
-            let owner = view.slot(slot_of(packet.peer)).owner;
-            (asker.map_or(owner != told, |it| it == owner)).then_some((owner, packet))
-        });
-        for (owner, packet) in Vec::from_iter(due) {
+        let due = self
+            .bfd
+            .shutdowns
+            .recent(now)
+            .filter_map(|(packet, age, told)| {
+                let owner = view.slot(slot_of(packet.peer)).owner;
+                (asker.map_or(owner != told, |it| it == owner)).then_some((owner, packet, age))
+            });
+        for (owner, packet, age) in Vec::from_iter(due) {
             *self.bfd.sent.entry(owner).or_default() += 1;
             self.tell(
                 owner,
-                Relayed::Bfd(BfdMessage::LateAdminDown(packet)),
+                Relayed::Bfd(BfdMessage::LateAdminDown(packet, age)),
                 bus,
                 now,
             );

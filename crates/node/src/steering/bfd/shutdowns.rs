@@ -45,14 +45,17 @@ impl Shutdowns {
         }
     }
 
-    /// Each with the node that was told first.
-    pub(super) fn recent(&mut self, now: Instant) -> impl Iterator<Item = (BfdPacket, NodeId)> {
+    /// Each with its age, and the node that was told first.
+    pub(super) fn recent(
+        &mut self,
+        now: Instant,
+    ) -> impl Iterator<Item = (BfdPacket, Duration, NodeId)> {
         self.0.retain(|_, it| now < it.last + REMEMBERED);
         let recent = self
             .0
             .values()
             .filter(move |it| now < it.first.1 + REMEMBERED);
-        recent.map(|it| (it.packet, it.first.0))
+        recent.map(move |it| (it.packet, now - it.last, it.first.0))
     }
 }
 
