@@ -39,6 +39,11 @@ impl<S: AsyncRead + Unpin> WithoutNotify<S> {
         }
     }
 
+    /// That of the last PDU.
+    pub(super) fn version(&self) -> u8 {
+        self.head[0]
+    }
+
     fn word(&self, number: usize) -> u32 {
         u32::from_be_bytes(self.head.as_chunks().0[number])
     }

@@ -23,6 +23,8 @@ const EXCHANGE_TIME: Duration = Duration::from_secs(30);
 pub(super) struct Connection<S> {
     socket: WithoutNotify<S>,
     most_roas: usize,
+    /// A cache may answer the first query in a lower one, which then holds for the connection (RFC 8210 section 7).
+    version: u8,
     state: Option<State>,
     /// As of the last End of Data.
     pub(super) table: RoaTable,
@@ -34,6 +36,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Connection {
             socket: WithoutNotify::new(socket),
             most_roas,
+            version: VERSION,
             state: None,
             table: RoaTable::default(),
             timing: Timing::default(),
@@ -71,13 +74,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             refusal: &refusal,
         };
         let mut client =
-            Client::with_initial_version(VERSION, &mut self.socket, target, self.state);
+            Client::with_initial_version(self.version, &mut self.socket, target, self.state);
         let outcome = within(EXCHANGE_TIME, client.step()).await;
         outcome.map_err(|error| refusal.get().cloned().map_or(error, io::Error::other))?;
         let (state, draft) = (client.state(), client.into_target());
         if !draft.is_whole && state.map(|it| it.session()) != self.state.map(|it| it.session()) {
             return Err(io::Error::other("it sent the changes of another session"));
         }
+        self.version = self.version.min(self.socket.version());
         (self.state, self.table, self.timing) = (state, draft.table, draft.timing);
         Ok(())
     }
@@ -210,7 +214,7 @@ pub(super) fn describe(error: &io::Error) -> String {
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 
@@ -284,6 +288,21 @@ mod tests {
                 (connection.table.count(), began.elapsed() < refresh),
                 (1, is_news)
             );
+        }
+    }
+
+    /// Bug 1581.
+    #[tokio::test(start_paused = true)]
+    async fn a_cache_that_has_answered_in_version_0_is_asked_in_that() {
+        let (ours, mut theirs) = tokio::io::duplex(1 << 10);
+        let empty = [pdu(3, 1, &[]), pdu(7, 1, &[1; 4])].map(|it| [&[0], &it[1..]].concat());
+        theirs.write_all(&empty.concat().repeat(2)).await.unwrap();
+        let mut connection = Connection::new(ours, 3);
+        for (version, query_bytes) in [(1, 8), (0, 12)] {
+            connection.query().await.unwrap();
+            let mut query = vec![0; query_bytes];
+            theirs.read_exact(&mut query).await.unwrap();
+            assert_eq!(query[0], version);
         }
     }
 
