@@ -12,4 +12,4 @@
 
 **The cost.** If such a client is a source too, it waits up to 19 s longer, and the others' End-of-RIB does not wait for its table.
 
-**What is left** (read). A restarting peer that has waited its 20 s for one source is let go without a vote, so it can still outrun the end of another's table.
+**What was left** became [bug 1580](bug-1580-restarting-client-outruns-a-table.md).

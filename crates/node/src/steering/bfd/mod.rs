@@ -45,7 +45,7 @@ pub(crate) enum BfdMessage {
     },
     /// From an ingress node to another: send me these probes at this address.
     Knock(IpAddr, Burst),
-    /// From an ingress node to an owner that may have missed this packet.
+    /// From an ingress node to an owner that may have missed this packet, which was read so long ago.
     LateAdminDown(BfdPacket, Duration),
 }
 
