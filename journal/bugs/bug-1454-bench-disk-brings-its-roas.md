@@ -10,4 +10,4 @@
 
 **The test.** The case `bench_disk_brings_its_roas.py`.
 
-**The cost.** After `cluster recover`, only the recovering node has those files.
+**The cost.** None, since [bug 1600](bug-1600-repeated-recovery-forgets-the-sources.md), which this fix caused.

@@ -1,10 +1,26 @@
 //! The configuration with which a lost cluster is created again from one saved disk.
 
 use anyhow::ensure;
-use cluster::Settings;
+use cluster::{ClusterId, Settings};
 use config::{Config, NodeAddresses};
 
-use crate::history::{Entry, History, confirmed_text, former_nodes};
+use crate::history::{Entry, History, confirmed_text, former_nodes, history_id};
+
+/// The part of a successor's id that is derived from its history's. The rest is random.
+const DERIVED_BITS: u32 = 24;
+
+/// The id of a cluster that carries the history of `saved` on. A node that starts has only this id and its
+/// old disk, and must tell from those whether what it has learned is still its cluster's.
+pub fn successor_id(saved: &Settings, ClusterId(random): ClusterId) -> ClusterId {
+    let kept = random >> DERIVED_BITS;
+    let derived = history_id(saved).map_or(random, |it| kept ^ u64::from(it));
+    ClusterId((kept << DERIVED_BITS) | (derived % (1 << DERIVED_BITS)))
+}
+
+/// Whether `cluster` was restored or recovered from some version in the history of `saved`.
+pub fn is_successor(cluster: ClusterId, saved: &Settings) -> bool {
+    history_id(saved).is_some() && successor_id(saved, cluster) == cluster
+}
 
 /// The saved configuration and version with which a new cluster goes on `without` some nodes, and with others `moved`.
 /// Those that have moved to other machines get the rest of their place in the network from the `file`.

@@ -17,7 +17,7 @@ use cluster::{ClusterId, DiskFile};
 use config::{Config, NodeAddresses};
 use control::addresses::moved_since;
 use control::history::{begin_history, earlier_addresses, former_nodes};
-use control::recovery::carry_on;
+use control::recovery::{carry_on, successor_id};
 use serde::Serialize;
 
 use crate::disk::{self, DataDir};
@@ -57,13 +57,13 @@ pub(crate) struct Created {
 }
 
 pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
-    let (id, file) = (ClusterId(rand::random()), &order.file);
+    let (drawn, file) = (ClusterId(rand::random()), &order.file);
     let from_file = || {
         let config = Config::load(file)?;
         crate::run::require_room(&config)
             .with_context(|| format!("{} is too long", file.display()))?;
         anyhow::Ok(DiskFile::create(
-            id,
+            drawn,
             begin_history(node::settings(&config), rand::random()),
         ))
     };
@@ -71,10 +71,11 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     // Before a source is read, as a running node may still change its own.
     let disk = DataDir::open(&order.data_dir)?;
-    let (mut first, readdressed, source_cluster) = match &order.from {
-        Some(source) => successor(order, source, id, &text)?,
-        None => (from_file()?, Vec::new(), None),
+    let (mut first, readdressed) = match &order.from {
+        Some(source) => successor(order, source, drawn, &text)?,
+        None => (from_file()?, Vec::new()),
     };
+    let id = first.cluster().context("the new cluster has no id")?;
     let nodes = Vec::from_iter(first.settings().nodes.iter().map(|it| it.name.clone()));
     ensure!(
         nodes.contains(&order.node),
@@ -118,12 +119,7 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
             order.data_dir.display()
         )
     };
-    if old
-        .as_ref()
-        .is_some_and(|it| it.cluster() != source_cluster)
-    {
-        disk.forget_what_was_learned();
-    }
+    disk.forget_if_foreign(old.as_ref(), id);
     disk.save_record(&first).with_context(failure)?;
     let kept = disk.newly_kept.take();
     Ok(Created {
@@ -137,13 +133,13 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
     })
 }
 
-/// The new cluster's first record, the nodes whose addresses it takes from the `file`, and the source's cluster.
+/// The new cluster's first record, and the nodes whose addresses it takes from the `file`.
 fn successor(
     order: &Order,
     source: &Path,
-    id: ClusterId,
+    drawn: ClusterId,
     file: &str,
-) -> anyhow::Result<(DiskFile, Vec<String>, Option<ClusterId>)> {
+) -> anyhow::Result<(DiskFile, Vec<String>)> {
     let read = || anyhow::Ok(DiskFile::decode(&fs::read(source)?)?);
     let old = read().with_context(|| format!("cannot read {}", source.display()))?;
     // Nodes that were added since the source was saved would never be asked what they have.
@@ -197,7 +193,7 @@ fn successor(
     let mut moved = moved_since(&old.settings().text, file);
     moved.retain(|it| is_backup && !without.contains(&it.name));
     refuse_outdated(order, file, &moved, &old)?;
-    let (mut settings, version) = carry_on(
+    let (settings, version) = carry_on(
         old.settings(),
         old.version(),
         &without,
@@ -205,6 +201,8 @@ fn successor(
         || Config::load_old(&order.file, usize::MAX),
         crate::clock::history_entry,
     )?;
+    let mut settings = begin_history(settings, rand::random());
+    let id = successor_id(&settings, drawn);
     // Whatever `config show` prints, also after a rollback, can then be given to a node.
     if let Some(old) = old.cluster() {
         for text in [&mut settings.text, &mut settings.history] {
@@ -233,12 +231,8 @@ fn successor(
          have. If there is no other, add `--with {}`",
         Vec::from_iter(staying.iter().map(|it| &*it.name)).join(",")
     );
-    let first = old.successor(id, begin_history(settings, rand::random()), version);
-    Ok((
-        first,
-        moved.into_iter().map(|it| it.name).collect(),
-        old.cluster(),
-    ))
+    let first = old.successor(id, settings, version);
+    Ok((first, moved.into_iter().map(|it| it.name).collect()))
 }
 
 /// A cluster announces its ingress addresses several times a second. Only a user who may run a node can
@@ -311,15 +305,14 @@ fn refuse_outdated(
         let has_left_second = node.second_address != saved.second_address
             && (earlier.iter())
                 .any(|it| it.name == *name && it.second_address == node.second_address);
-        let first = has_left_first.then_some((node.address, saved.address));
-        let second = node
-            .second_address
-            .zip(saved.second_address)
-            .filter(|_| has_left_second);
+        let first = has_left_first.then_some((node.address, Some(saved.address)));
+        let second =
+            (node.second_address.filter(|_| has_left_second)).map(|it| (it, saved.second_address));
         if let Some((address, saved)) = first.or(second) {
+            let change = saved.map_or("given that up".to_owned(), |it| format!("moved to {it}"));
             bail!(
-                "the file has {name} at {address}, but the backup shows that it has since moved to \
-                 {saved}; correct the file, or if {name} has moved back, add --moved-back {name}"
+                "the file has {name} at {address}, but the backup shows that it has since \
+                 {change}; correct the file, or if {name} has moved back, add --moved-back {name}"
             );
         }
     }
@@ -530,6 +523,46 @@ mod tests {
                 true => assert!(error(&order).contains("has since moved to 127.0.0.2:2")),
                 false => assert_eq!(create(&order).unwrap().readdressed, ["n1"]),
             }
+        }
+    }
+
+    /// Bug 1631.
+    #[test]
+    fn a_restore_refuses_a_second_address_that_was_given_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        let without = fs::read_to_string(&order.file).unwrap();
+        let with = format!("{without}second_address = '127.0.1.3:1'\n");
+        fs::write(&order.file, &with).unwrap();
+        create(&order).unwrap();
+        let mut restore = |text: &str| {
+            let backup = order.from.insert(folder.path().join("backup"));
+            fs::copy(disk::state_in(&order.data_dir), backup).unwrap();
+            fs::write(&order.file, text).unwrap();
+            create(&order).map(drop).map_err(|it| it.to_string())
+        };
+        restore(&without).unwrap();
+        assert!(
+            restore(&with)
+                .unwrap_err()
+                .contains("has since given that up")
+        );
+    }
+
+    /// Bugs 1454, 1525 and 1600.
+    #[test]
+    fn what_was_learned_outlasts_repeated_restores_but_no_other_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut order = order(folder.path(), [1; 3]);
+        let (peers, backup) = (order.data_dir.join("peers"), folder.path().join("backup"));
+        create(&order).unwrap();
+        fs::copy(disk::state_in(&order.data_dir), &backup).unwrap();
+        order.discards_newer = true;
+        for (from, is_kept) in [(true, true), (true, true), (false, false), (true, false)] {
+            fs::write(&peers, "").unwrap();
+            order.from = from.then(|| backup.clone());
+            create(&order).unwrap();
+            assert_eq!(peers.exists(), is_kept);
         }
     }
 
