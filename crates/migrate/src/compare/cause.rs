@@ -11,7 +11,14 @@ pub struct Candidate {
     lost_at: Option<String>,
     /// One that was refused has none.
     igp_cost: Option<u32>,
+    /// Whether the client is sent it.
+    fate: Option<Fate>,
     route: Route,
+}
+
+#[derive(Deserialize)]
+struct Fate {
+    cause: String,
 }
 
 /// One difference, explained.
@@ -26,6 +33,29 @@ pub struct Finding {
 }
 
 impl Difference {
+    /// Whether the client's RT-constrain keeps this prefix from it at both reflectors. Our own session has none.
+    pub fn is_unasked(&self, candidates: &[Candidate]) -> bool {
+        let is_unasked = |it: &&Candidate| {
+            it.fate
+                .as_ref()
+                .is_some_and(|it| it.cause == "not-asked-for")
+        };
+        let unasked = Vec::from_iter(candidates.iter().filter(is_unasked));
+        let is_unwanted = |target| {
+            unasked
+                .iter()
+                .any(|it| it.route.targets().any(|it| it == target))
+        };
+        self.changed.is_empty()
+            && self.only_ours.is_empty()
+            && !unasked.is_empty()
+            && self
+                .only_theirs
+                .iter()
+                .flat_map(Route::targets)
+                .all(is_unwanted)
+    }
+
     /// `candidates` are all the paths to its prefix that peers have sent to Stratus.
     pub fn explain(&self, candidates: &[Candidate]) -> Vec<Finding> {
         let changed = self.changed.iter().map(|(ours, theirs)| {

@@ -31,6 +31,8 @@ pub struct Table {
     families: bgp::Families,
     /// If it is from a dump: whether that has any extended community. FRR leaves them out.
     dump: Option<bool>,
+    /// The dump has routes of other families than unicast.
+    has_unread_routes: bool,
 }
 
 impl Table {
@@ -72,6 +74,8 @@ pub struct Compared {
     pub not_compared: BTreeSet<String>,
     /// Either that family was not dumped, or the other has refused all its routes.
     pub dump_lacks_a_family: bool,
+    /// The dump has routes of other families than unicast.
+    pub has_unread_routes: bool,
     /// How many routes the other sends that Stratus takes from no peer.
     pub refused: usize,
 }
@@ -120,6 +124,11 @@ impl Comparison {
             format!("the other's routes that Stratus refuses, such as {key}: {why}")
         });
         self.found.not_compared.extend(each);
+        self.found.has_unread_routes = self.theirs.has_unread_routes;
+        if self.theirs.has_unread_routes {
+            let what = "the dump's routes of other families than unicast";
+            self.found.not_compared.insert(what.to_owned());
+        }
         self.found.refused = self.theirs.refused.len();
         self.found
     }

@@ -51,9 +51,20 @@ pub fn read_dump(file: impl Read) -> anyhow::Result<Table> {
             table.paths.entry(key).or_default().push(path);
         })?;
     }
-    ensure!(reader.dumps > 0, "it has no table dump (TABLE_DUMP_V2)");
+    ensure!(
+        !reader.dumps.is_empty(),
+        "it has no table dump (TABLE_DUMP_V2)"
+    );
     ensure!(reader.pending.is_empty(), "it is cut short");
-    table.dump = Some(has_extended);
+    // A dump without routes has no family, so only its name says which table has become empty.
+    table.paths.retain(|key, _| {
+        let (until, later) = reader.dumps.split_at(last_dumps[key.family() as usize]);
+        let name = until.last().map(|it| &it.0);
+        !later
+            .iter()
+            .any(|(it, has_routes)| Some(it) == name && !has_routes)
+    });
+    (table.dump, table.has_unread_routes) = (Some(has_extended), reader.has_unread_routes);
     Ok(table)
 }
 
@@ -62,7 +73,9 @@ pub fn read_dump(file: impl Read) -> anyhow::Result<Table> {
 pub struct MrtReader {
     pending: Vec<u8>,
     peers: Vec<IpAddr>,
-    dumps: usize,
+    /// The view name of each dump so far, and whether that has any route.
+    dumps: Vec<(Vec<u8>, bool)>,
+    has_unread_routes: bool,
     decoder: Decoder,
 }
 
@@ -91,6 +104,10 @@ impl MrtReader {
                 (TABLE_DUMP_V2, 4 | 10) => {
                     self.prefix(Family::Ipv6, subtype == 10, body, &mut take)
                 }
+                (TABLE_DUMP_V2, 3 | 5 | 6 | 9 | 11 | 12) => {
+                    self.has_unread_routes = true;
+                    Some(())
+                }
                 _ => Some(()),
             };
             read.context("one of its records is malformed")?;
@@ -102,7 +119,7 @@ impl MrtReader {
     fn peer_index(&mut self, mut body: Reader) -> Option<()> {
         body.u32()?;
         let name_len = body.u16()?;
-        body.bytes(name_len.into())?;
+        let name = body.bytes(name_len.into())?.to_vec();
         let count = body.u16()?;
         let peer = |_| {
             let (kind, _router_id) = (body.u8()?, body.u32()?);
@@ -114,7 +131,7 @@ impl MrtReader {
             Some(address)
         };
         self.peers = (0..count).map(peer).collect::<Option<_>>()?;
-        self.dumps += 1;
+        self.dumps.push((name, false));
         Some(())
     }
 
@@ -134,6 +151,7 @@ impl MrtReader {
         };
         body.u32()?;
         let prefix = Prefix::read(family, &mut body)?;
+        self.dumps.last_mut()?.1 = true;
         for _ in 0..body.u16()? {
             let from = Some(*self.peers.get(usize::from(body.u16()?))?);
             body.u32()?;
@@ -149,7 +167,7 @@ impl MrtReader {
             // What the router has made itself may lack a next hop, and so be no BGP route yet.
             let attrs = attrs.unwrap_or_else(|| Attributes::new([0; 4].into()).to_bytes().into());
             take(
-                self.dumps,
+                self.dumps.len(),
                 prefix.into(),
                 Stored {
                     path_id,
@@ -264,6 +282,20 @@ mod tests {
                 .to_string()
                 .contains("via 10.0.0.9")
         );
+    }
+
+    /// Bugs 1630 and 1602.
+    #[test]
+    fn an_empty_dump_replaces_the_last_of_its_name_and_other_families_are_noticed() {
+        let full = dump("8.0.0.0/8", &[0x40, NEXT_HOP, 4, 10, 0, 0, 9]);
+        let read = |subtype, body: &[u8]| {
+            let header = [0, 0, 0, 0, 0, 13, 0, subtype, 0, 0, 0, body.len() as u8];
+            let table = read_dump(&[&full, &header[..], body].concat()[..]).unwrap();
+            (table.prefixes(), table.has_unread_routes)
+        };
+        assert_eq!(read(1, &[1, 1, 1, 1, 0, 0, 0, 0]), (0, false));
+        assert_eq!(read(1, &[1, 1, 1, 1, 0, 1, b'6', 0, 0]), (1, false));
+        assert_eq!(read(6, &[0; 10]), (1, true));
     }
 
     #[test]

@@ -118,6 +118,12 @@ impl Route {
         (self.cluster_list.iter_mut().take(1)).for_each(|it| *it = id);
     }
 
+    /// What RT-constrain goes by: route targets, and the ES-import targets of EVPN.
+    pub(super) fn targets(&self) -> impl Iterator<Item = &String> {
+        let starts = ["rt:", "0x0002", "0x0102", "0x0202", "0x0602"];
+        (self.communities.iter()).filter(move |it| starts.iter().any(|start| it.starts_with(start)))
+    }
+
     pub(super) fn has_extended_communities(&self) -> bool {
         self.communities.iter().any(|it| is_extended(it))
     }

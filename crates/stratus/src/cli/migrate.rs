@@ -15,7 +15,7 @@ use migrate::import::{self, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::args::{Connection, seconds};
-use crate::api::model::{Cause, Fate, Summary};
+use crate::api::model::Summary;
 use crate::{init, sys, uplinks};
 
 #[derive(Args)]
@@ -125,7 +125,6 @@ struct Report {
 #[derive(Deserialize)]
 struct Explanation {
     paths: Vec<Candidate>,
-    verdict: Option<Fate>,
 }
 
 pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<()> {
@@ -141,6 +140,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         differences,
         mut not_compared,
         dump_lacks_a_family,
+        has_unread_routes,
         refused,
     } = compared;
     let (mut findings, mut explained, mut unasked) = (Vec::new(), 0, 0);
@@ -151,11 +151,7 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         let mut query = vec![("prefix", difference.key.to_string())];
         query.extend(asked.to.map(|peer| ("to", peer.to_string())));
         let explanation: Explanation = api.get("/v1/explain").query(query)?.fetch().await?;
-        // Our own session has no RT-constrain, so it is sent these too.
-        if explanation
-            .verdict
-            .is_some_and(|it| it.cause == Cause::NotAskedFor)
-        {
+        if difference.is_unasked(&explanation.paths) {
             not_compared.insert("the VPN routes that the client has not asked for".to_owned());
             unasked += 1;
         } else {
@@ -181,8 +177,13 @@ pub(super) async fn compare(api: &Connection, asked: Compare) -> anyhow::Result<
         "the other reflector sends routes that Stratus refuses: {refused}"
     );
     ensure!(
+        !has_unread_routes,
+        "the dump has routes of other families than unicast; compare those with --with"
+    );
+    ensure!(
         !dump_lacks_a_family,
-        "Stratus has routes of a family that the dump lacks; dump that table too, or see why it is empty"
+        "Stratus has routes of a family that the dump lacks; dump that table too, or see why it is empty; for \
+         other families than unicast, use --with"
     );
     Ok(())
 }
@@ -193,6 +194,11 @@ async fn with_dump(api: &Connection, file: &Path) -> anyhow::Result<Compared> {
     let (mut comparison, mut reader) = (Comparison::new(theirs), MrtReader::default());
     let take = |bytes: &[u8]| reader.routes(bytes, |route| comparison.add(route));
     api.get("/v1/mrt").stream(take).await?;
+    // Dumps have only unicast, and the report must name whatever else there is.
+    let others = (bgp::Family::ALL.into_iter()).filter(|&it| !bgp::Families::UNICAST.contains(it));
+    let others = Vec::from_iter(others.map(|it| it.to_string())).join(",");
+    let listing = api.get("/v1/routes").query([("family", others)])?;
+    listing.each(|route| comparison.add(route)).await?;
     Ok(comparison.finish())
 }
 
