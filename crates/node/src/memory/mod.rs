@@ -205,6 +205,23 @@ impl Memory {
         self.payers.allow(told);
     }
 
+    /// Whichever node runs short first names a peer, so every node counts the evictions of all.
+    pub(crate) fn handle_eviction(
+        &mut self,
+        (peer, excess): (IpAddr, Excess),
+        mesh: &mut Mesh,
+        view: &View,
+        now: Instant,
+    ) {
+        if matches!(excess, Excess::Growth | Excess::OversizedAttributes)
+            && let Some(entry) = view.config.entry_for(peer.into())
+            && self.closed_ranges.note_eviction(entry.range, peer, now)
+        {
+            let close = Feed::CloseRange(entry.range);
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &close));
+        }
+    }
+
     /// Counts what routes take, and closes the peers that cost too much.
     /// Returns whether the shards now ignore some session that has yet to end.
     pub(crate) fn review(
@@ -231,13 +248,6 @@ impl Memory {
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CloseRange(range)));
         }
         for (peer, excess) in crowding.chain(named) {
-            if matches!(excess, Excess::Growth | Excess::OversizedAttributes)
-                && let Some(entry) = view.config.entry_for(peer.into())
-                && self.closed_ranges.note_eviction(entry.range, peer, now)
-            {
-                let close = Feed::CloseRange(entry.range);
-                (view.map.in_service()).for_each(|node| _ = mesh.send(node, &close));
-            }
             let eviction = self.evictions.entry(peer).or_insert(Eviction {
                 excess,
                 sessions: Vec::new(),
@@ -259,7 +269,8 @@ impl Memory {
             eviction.sessions.retain(|session| listed.contains(session));
             let is_wanted = is_new || !eviction.sessions.is_empty();
             if is_wanted {
-                mesh.send(view.slot(slot).owner, &Feed::Evict { peer, excess });
+                let evict = Feed::Evict { peer, excess };
+                (view.map.in_service()).for_each(|node| _ = mesh.send(node, &evict));
                 eviction.next_order = now + REPEAT_INTERVAL;
             }
             is_wanted

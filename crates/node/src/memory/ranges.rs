@@ -64,7 +64,7 @@ impl CappedRanges {
 /// peer's routes, and could never catch up if one address after another filled the memory again.
 #[derive(Default)]
 pub(crate) struct ClosedRanges {
-    /// This node's recent evictions.
+    /// The recent evictions of all nodes.
     evicted: BTreeMap<IpAddr, (IpNet, Instant)>,
     /// When each opens, once the clock has been read.
     closed: BTreeMap<IpNet, Option<Instant>>,
