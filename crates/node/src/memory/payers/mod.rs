@@ -207,7 +207,10 @@ impl Payers {
         let much_bytes = CHURN_BYTES.max(census.room_bytes / 32);
         let new_bytes = late_bytes.min(self.peak.excess_bytes(census) + self.arrears.bytes());
         // If it is only a return from a dip, they need leave no more than a sixteenth free.
-        let spared_bytes = usize::from(new_bytes <= much_bytes) * (census.room_bytes / 16);
+        // Nor if they stand still, while input or another's churn takes the node past seven eighths.
+        let is_spared =
+            new_bytes <= much_bytes || self.peak.recent_bytes(census, &late) <= CHURN_BYTES;
+        let spared_bytes = usize::from(is_spared) * (census.room_bytes / 16);
         let owed_bytes = missing_bytes.saturating_sub(spared_bytes);
         let is_their_doing = missing_bytes <= 2 * late_bytes && late_bytes > much_bytes;
         let wanted_bytes = usize::from(is_their_doing) * owed_bytes.min(late_bytes / 4 * 3);

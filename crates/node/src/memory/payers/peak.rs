@@ -63,6 +63,15 @@ impl Peak {
         }
     }
 
+    /// The part of these growths that has come since the present count's fullest moment below seven eighths.
+    pub(super) fn recent_bytes(&self, census: &Census, growths: &[(usize, IpAddr)]) -> usize {
+        let recent = |&(bytes, peer): &(usize, IpAddr)| {
+            let then = self.counted[0].get(&peer).map_or(0, Held::bytes);
+            bytes.min(census.charges[&peer].ordinary_bytes().saturating_sub(then))
+        };
+        growths.iter().map(recent).sum()
+    }
+
     /// What peers hold beyond it.
     pub(super) fn excess_bytes(&self, census: &Census) -> usize {
         let beyond = |moment: &BTreeMap<IpAddr, Held>| -> usize {

@@ -42,6 +42,22 @@ fn so_may_one_whose_slot_was_copied_in_the_dip() {
     assert_eq!(node.closed, []);
 }
 
+/// Bug 1584. An older feed sends its table again, as in a graceful restart.
+#[test]
+fn a_feed_that_has_loaded_does_not_pay_for_the_input_and_churn_of_another() {
+    let mut node = Node::default();
+    node.add(&[1], 45 * MIB, MIB, false);
+    node.add(&[2], 17 * MIB, MIB, false);
+    node.add(&[3], 10 * MIB, MIB, false);
+    node.add(&[4], 4 * MIB, MIB, false);
+    node.add(&[5], 6 * MIB, MIB, false);
+    node.overhead_bytes = 3 * MIB;
+    node.add(&[1], 4 * MIB, MIB / 4, false);
+    assert_eq!(node.closed, []);
+    node.add(&[5], MIB, MIB / 4, false);
+    assert_eq!(node.closed, [(5, Excess::Growth)]);
+}
+
 impl Node {
     /// The most that is used while the peers flood.
     fn peak_of_flood(&mut self, peers: std::ops::Range<u8>) -> usize {
