@@ -8,6 +8,7 @@ Promises: G14 (a slow client "receives the newest state when it reads again"); B
 
 The routes are labelled (6PE). With FORM=unicast they are plain IPv6.
 With RESTARTS=1 each of five nodes in turn is killed and restarted while they are gone.
+With OTHERS=1 4.5 million IPv4 routes, which the client does not take, come and go meanwhile.
 CONTROL=1: they return from the same origin AS."""
 
 import os
@@ -15,7 +16,8 @@ import struct
 import time
 
 from common import attribute, wait_for
-from families import CONTROL, LU6, V6, Router, offer, stack
+from families import CONTROL, LU6, V4, V6, Router, offer, stack
+from shares import rest
 from speakers import both_versions, run_lab, say, settle
 
 ROUTES, RESTARTS = 4000, os.environ.get("RESTARTS") == "1"
@@ -29,6 +31,16 @@ def prefix(n):
 def table(feed, med, origin):
     more = attribute(0x80, 4, struct.pack("!I", med)) + attribute(0xC0, 200, bytes(840))
     return b"".join(feed.reach(FAMILY, prefix(n), more, path=[origin + n]) for n in range(ROUTES))
+
+
+def other_routes_come_and_go(lab):
+    other = Router("198.19.0.3", [V4], hold=90)
+    for first in range(16 << 16, (16 << 16) + 4_500_000, 250_000):
+        runs = [b"".join(b"\x18" + (at + n).to_bytes(3, "big") for n in range(500)) for at in range(first, first + 250_000, 500)]
+        for write in (other.reach, other.unreach):
+            other.send(b"".join(write(V4, it) for it in runs))
+            assert wait_for(other.acknowledged, 30), "the other routes were not taken"
+            say(rest(lab))
 
 
 def check(lab):
@@ -46,6 +58,8 @@ def check(lab):
         lab.fault("restart", node)
         time.sleep(2)
         assert settle(lab)
+    if os.environ.get("OTHERS") == "1":
+        other_routes_come_and_go(lab)
     feed.send(table(feed, 2, 1000 if CONTROL else 10_000))
     time.sleep(4)
     client.rate, client.reads = 60_000, True
@@ -59,4 +73,4 @@ def check(lab):
     return [f"the client was sent {withdrawn} withdrawals of live routes, and lacks {lacking} after 30 s"] * bool(lacking)
 
 
-run_lab(check, both_versions(offer(FAMILY), rest="[memory]\nbudget_mib = 4096\n", hold=90), 5 if RESTARTS else 3, seconds=150)
+run_lab(check, both_versions(offer(FAMILY, V4), rest="[memory]\nbudget_mib = 4096\n", hold=90), 5 if RESTARTS else 3, seconds=300)
