@@ -20,4 +20,20 @@ node or between isolated ports. A probe through the router comes back to the old
 
 **Why the rest stays.** `FILTER=router` shows it, and is expected to fail. A filter on the router acts on packets from the service address, and every answer to those goes to the old cluster until the hand-over commits.
 A shadow can thus learn of it only from the old cluster, which 0.2.0 cannot tell it, or by taking the ingress, which cuts the sessions off. Between later releases, a probe that the old cluster reports would do
-for a router that sends probes back. That was not built. After the commit the old cluster's copy is out of date at the first acknowledged byte, so it cannot simply resume.
+for a router that sends probes back. After the commit the old cluster's copy is out of date at the first acknowledged byte, so it cannot simply resume.
+
+## Probes through the router
+
+[An attempt](../../experiments/router-probes.patch) built that. Each new node in turn sends its gateway packets from and for the service address, and the old nodes report whether those come back.
+The old nodes try the same first, so a router that sends none back bars nothing. Each row is one run, with three nodes on each side.
+
+| situation | without | with |
+| --- | --- | --- |
+| the router drops the new nodes' packets, and both clusters have the patch | 12 of 12 sessions end | refused, and 12 of 12 go on |
+| the same, from 0.2.0 | 12 of 12 end | 12 of 12 end |
+| no filter | about 0.3 s before the pause | 2.7 s: half a second for each new node, and one more |
+| a "land" filter on all ports (bug 1203) | handed over | handed over |
+| a "land" filter on only the new nodes' ports | handed over | refused, although sessions would work |
+
+It was not taken. It does nothing for a hand-over from 0.2.0, which is the only one that leads to this release, and the last row brings bug 1203 back for a new rack.
+It also has new nodes send from the service address for seconds, which can draw the peers' packets to them in a fabric that learns from data packets. No such fabric was tried.
