@@ -64,7 +64,8 @@ pub fn kept_by_rollback(
         let before = earlier.node(&node.name)?;
         let keeps_first =
             before.address != node.address && listening.get(&node.name) != Some(&before.address);
-        let keeps_second = has_left_second(before, node) && !on_earlier_second.contains(&node.name);
+        let keeps_second =
+            before.second_address != node.second_address && !on_earlier_second.contains(&node.name);
         (keeps_first || keeps_second).then(|| NodeAddresses {
             name: node.name.clone(),
             address: if keeps_first {
@@ -76,11 +77,6 @@ pub fn kept_by_rollback(
         })
     };
     in_force.nodes.iter().filter_map(keep).collect()
-}
-
-/// Whether a node had a `second_address` `before` that it has no longer.
-pub fn has_left_second(before: &config::Node, now: &config::Node) -> bool {
-    before.second_address.is_some() && before.second_address != now.second_address
 }
 
 /// The nodes to which `file` gives other addresses than the `saved` text does, as `file` has them.

@@ -20,7 +20,7 @@ use axum::extract::{Query, State};
 use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
-use control::addresses::{Listening, has_left_second, kept_by_rollback};
+use control::addresses::{Listening, kept_by_rollback};
 use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
@@ -180,7 +180,7 @@ impl Api {
         Ok(join_all(all).await.into_iter().flatten().collect())
     }
 
-    /// The nodes that still listen on the `second_address` that they had `earlier`, and have no longer.
+    /// The nodes that still listen on the `second_address` that they had `earlier` and have no longer, or on none if they had none.
     async fn on_earlier_second(
         &self,
         in_force: &Config,
@@ -189,7 +189,7 @@ impl Api {
         let has_left = |it: &&config::Node| {
             in_force
                 .node(&it.name)
-                .is_some_and(|now| has_left_second(it, now))
+                .is_some_and(|now| now.second_address != it.second_address)
         };
         let moved = Vec::from_iter(earlier.nodes.iter().filter(has_left));
         if moved.is_empty() {
