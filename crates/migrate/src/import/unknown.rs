@@ -11,6 +11,8 @@ pub(super) const NO_INCLUDES: &str = "included files are not read; put their tex
 pub(super) const NO_GROUPS: &str =
     "groups are not expanded; import what `show configuration | display inheritance` prints";
 pub(super) const COMPUTED_AS: &str = "the AS is not a plain number, so the peer's role is unknown; write the number, and import again";
+pub(super) const LATE_DEFAULT: &str = "FRR applies this only to what follows, and it is imported for all peers; compare with what `show running-config` prints";
+pub(super) const MIXED_NUMBERS: &str = "earlier entries of this list have no `seq`, so its order is in doubt; import what `show running-config` prints";
 pub(super) const ONE_TABLE: &str = "Stratus has one table for each family, which all peers share";
 
 /// `harmless` has the beginnings of the statements that neither filter nor change routes.
@@ -24,5 +26,14 @@ pub(super) fn reason(words: &[&str], harmless: &[&str]) -> &'static str {
 }
 
 pub(super) fn bars_the_file(note: &Note) -> bool {
-    [UNKNOWN, NO_INCLUDES, NO_GROUPS, COMPUTED_AS, ONE_TABLE].contains(&&*note.reason)
+    [
+        UNKNOWN,
+        NO_INCLUDES,
+        NO_GROUPS,
+        COMPUTED_AS,
+        LATE_DEFAULT,
+        MIXED_NUMBERS,
+        ONE_TABLE,
+    ]
+    .contains(&&*note.reason)
 }

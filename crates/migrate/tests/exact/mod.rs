@@ -1,5 +1,7 @@
 //! A statement keeps the meaning that it has on the old router, or else it is listed.
 
+mod frr_order;
+
 use bgp::{Families, Family};
 
 use super::*;

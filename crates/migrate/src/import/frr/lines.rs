@@ -1,12 +1,12 @@
 //! Sorts FRR's statements by what they belong to. Indentation means nothing to FRR, so a section
 //! ends where a statement can only be another's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bgp::Family;
 
 use crate::import::draft::{Draft, NO_FAMILY, Spellings, as_number};
-use crate::import::unknown;
+use crate::import::unknown::{self, MIXED_NUMBERS};
 
 /// How the statements and sections begin that have nothing to do with BGP. The last two head `show running-config`.
 #[rustfmt::skip]
@@ -32,6 +32,18 @@ const HARMLESS_FOR_NEIGHBOR: &[&str] = &[
     "capability dynamic", "capability fqdn", "capability software-version", "capability extended-nexthop",
     "dont-capability-negotiate", "strict-capability-match", "extended-optional-parameters", "timers", "port", "interface", "solo",
 ];
+
+/// The settings of a neighbor that no address family has.
+#[rustfmt::skip]
+const OF_THE_SESSION: &[&str] = &[
+    "remote-as", "description", "shutdown", "password", "passive", "timers", "ttl-security", "tcp-mss", "bfd", "local-as",
+    "update-source", "ebgp-multihop", "disable-connected-check", "advertisement-interval", "dont-capability-negotiate",
+    "strict-capability-match", "extended-optional-parameters", "port", "interface", "solo", "enforce-first-as", "local-role",
+    "graceful-restart", "graceful-restart-helper", "graceful-restart-disable",
+];
+
+/// The lists that `ip` or `ipv6` can begin.
+const LISTS: [&str; 3] = ["prefix-list", "as-path", "community-list"];
 
 #[derive(Clone)]
 pub(super) struct Line<'a> {
@@ -79,6 +91,8 @@ pub(super) struct Sorted<'a> {
     pub(super) bgp: Vec<Line<'a>>,
     /// By their kind, such as `ipv6` or `as-path`, and their name.
     pub(super) lists: BTreeMap<(&'a str, &'a str), List<'a>>,
+    /// Those of them with an entry that has no sequence number.
+    unnumbered: BTreeSet<(&'a str, &'a str)>,
     /// By name and sequence number: whether it permits, and its statements.
     pub(super) route_maps: BTreeMap<&'a str, BTreeMap<u32, (bool, Vec<Line<'a>>)>>,
 }
@@ -118,7 +132,10 @@ pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorte
         if matches!(section, Section::Unrelated) && !is_indented && text != "exit" {
             section = Section::Other;
         }
-        if sorted.add_to_list(&line).is_some() {
+        if matches!(section, Section::Bgp(_)) && ends_a_family(&line.words) {
+            section = Section::Bgp(Some(Family::Ipv4));
+        }
+        if sorted.add_to_list(&line, draft).is_some() {
             section = Section::Other;
             continue;
         }
@@ -161,6 +178,21 @@ fn is_foreign(words: &[&str]) -> bool {
     )
 }
 
+/// Whether only `router bgp` itself has this statement. FRR then goes back there, where filters are those of IPv4.
+fn ends_a_family(words: &[&str]) -> bool {
+    match words.strip_prefix(&["no"]).unwrap_or(words) {
+        ["neighbor", _, "peer-group"] => true,
+        ["neighbor", _, "capability", kind, ..] => *kind != "orf",
+        ["neighbor", _, setting, ..] => OF_THE_SESSION.contains(setting),
+        ["bgp", setting, ..] => !["dampening", "retain", "nexthop"].contains(setting),
+        [
+            "timers" | "coalesce-time" | "update-delay" | "read-quanta" | "write-quanta",
+            ..,
+        ] => true,
+        _ => false,
+    }
+}
+
 fn family(words: &[&str]) -> Option<Family> {
     Family::from_name(&match *words {
         [afi] | [afi, "unicast"] => afi.to_owned(),
@@ -182,20 +214,31 @@ fn next_section<'a>(
     Some(match line.words[..] {
         ["router", "bgp", asn]
         | ["router", "bgp", asn, "vrf", "default"]
-        | ["router", "bgp", asn, "as-notation", _] => {
+        | ["router", "bgp", asn, "as-notation", _]
+            if draft.asn.is_none_or(|it| Some(it) == as_number(asn)) =>
+        {
             draft.asn = as_number(asn);
             Section::Bgp(Some(Family::Ipv4))
         }
-        ["router", "bgp", ..] => {
+        ["router", "bgp", _, "vrf" | "view", name, ..] if name != "default" => {
             line.note(
                 draft,
                 "Stratus has no VRFs or views, so all of this instance is left out",
             );
             Section::LeftOut
         }
+        // FRR takes abbreviations, and a bare `router bgp` for its only instance.
+        ["router", protocol, ..] if "bgp".starts_with(protocol) => {
+            line.note(draft, unknown::UNKNOWN);
+            Section::LeftOut
+        }
         ["address-family", ref name @ ..] if is_bgp => {
-            if family(name).is_none() {
-                line.note(draft, NO_FAMILY);
+            match name {
+                _ if family(name).is_some() => {}
+                [_, "multicast" | "encap"] | ["encap" | "encapv6" | "link-state", ..] => {
+                    line.note(draft, NO_FAMILY)
+                }
+                _ => line.note_unknown(draft),
             }
             Section::Bgp(family(name))
         }
@@ -215,15 +258,13 @@ fn next_section<'a>(
         ["exit"] if matches!(section, Section::Unrelated) => Section::Unrelated,
         ["bgp", "no-rib"] | [.., "send-extra-data", "zebra"] if !is_bgp => Section::Unrelated,
         ["exit" | "end"] => Section::Other,
-        ["rpki"]
-        | ["ip" | "ipv6", "prefix-list", ..]
-        | [
-            "no",
-            "ip" | "ipv6",
-            "prefix-list" | "as-path" | "community-list",
-            ..,
-        ]
-        | ["route-map", ..] => {
+        ["ip" | "ipv6", kind, ..] | ["no", "ip" | "ipv6", kind, ..]
+            if LISTS.iter().any(|it| it.starts_with(kind)) =>
+        {
+            line.note_unknown(draft);
+            Section::Other
+        }
+        ["rpki"] | ["route-map", ..] => {
             line.note_unknown(draft);
             Section::Other
         }
@@ -233,7 +274,7 @@ fn next_section<'a>(
 }
 
 impl<'a> Sorted<'a> {
-    fn add_to_list(&mut self, line: &Line<'a>) -> Option<()> {
+    fn add_to_list(&mut self, line: &Line<'a>, draft: &mut Draft) -> Option<()> {
         let (kind, is_expression, name, rest) = match line.words[..] {
             [kind @ ("ip" | "ipv6"), "prefix-list", name, ref rest @ ..] => {
                 (kind, false, name, rest)
@@ -254,6 +295,7 @@ impl<'a> Sorted<'a> {
             _ => return None,
         };
         let list = self.lists.entry((kind, name)).or_default();
+        let is_numbered = rest.first() == Some(&"seq");
         let (sequence, rest) = match rest {
             ["seq", sequence, rest @ ..] => (sequence.parse().ok()?, rest),
             _ => (
@@ -263,6 +305,12 @@ impl<'a> Sorted<'a> {
         };
         matches!(rest, ["permit" | "deny" | "description", ..]).then_some(())?;
         if let [action @ ("permit" | "deny"), words @ ..] = rest {
+            // Except in prefix lists, FRR numbers entries in another way, which matters only to a later `seq`.
+            if !is_numbered {
+                self.unnumbered.insert((kind, name));
+            } else if self.unnumbered.remove(&(kind, name)) && !["ip", "ipv6"].contains(&kind) {
+                line.note(draft, MIXED_NUMBERS);
+            }
             let line = Line {
                 words: words.to_vec(),
                 ..*line

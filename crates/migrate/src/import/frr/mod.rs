@@ -14,6 +14,7 @@ use super::draft::{
     USUAL_RESTART_TIME, as_number, identifier, range,
 };
 use super::policy::{Action, Term};
+use super::unknown::LATE_DEFAULT;
 use lines::{Line, Sorted};
 
 /// Statements of `router bgp` that ask for what Stratus always does, or that concern only FRR itself.
@@ -189,11 +190,15 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
         restarts: false,
         restart_time: USUAL_RESTART_TIME,
     };
+    let mut has_neighbors = false;
     for line in lines {
         let is_on = line.words[0] != "no";
         match line.words[usize::from(!is_on)..] {
-            ["neighbor", ..] | ["bgp", "listen", "range", ..] => {}
+            ["neighbor", ..] | ["bgp", "listen", "range", ..] => has_neighbors = true,
             ["frr", "defaults", "datacenter"] => {
+                if has_neighbors {
+                    line.note(draft, LATE_DEFAULT);
+                }
                 (global.hold_time, global.requires_policy) = (9, false)
             }
             ["frr", "version", version] => {
@@ -209,7 +214,12 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
                 _ = draft.add_cluster_id(id)
             }
             ["timers", "bgp", _, hold] if let Ok(hold) = hold.parse() => global.hold_time = hold,
-            ["bgp", "default", "ipv4-unicast"] => global.activates_ipv4 = is_on,
+            ["bgp", "default", "ipv4-unicast"] => {
+                if has_neighbors && global.activates_ipv4 != is_on {
+                    line.note(draft, LATE_DEFAULT);
+                }
+                global.activates_ipv4 = is_on
+            }
             ["bgp", "ebgp-requires-policy"] => global.requires_policy = is_on,
             ["bgp", "enforce-first-as"] => global.enforces_first_as = is_on,
             ["bgp", "graceful-restart"] => global.restarts = is_on,
@@ -223,11 +233,13 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
             _ if NEEDLESS
                 .iter()
                 .any(|it| line.words.join(" ").starts_with(it)) => {}
-            ["aggregate-address", ..]
-                if line
-                    .words
-                    .iter()
-                    .any(|it| ["summary-only", "suppress-map"].contains(it)) =>
+            // That is `summary-only` or `suppress-map`, however they are abbreviated.
+            ["aggregate-address", ref options @ ..]
+                if options.iter().any(|it| {
+                    ["summary-only", "suppress-map"]
+                        .iter()
+                        .any(|whole| whole.starts_with(it))
+                }) =>
             {
                 line.note_unknown(draft)
             }
@@ -274,9 +286,11 @@ impl<'a> Session<'a> {
             ] => {
                 channel.filters.insert((direction, kind), name);
             }
-            ["maximum-prefix", limit, ..]
+            ["maximum-prefix", limit, ref options @ ..]
                 if let Ok(limit) = limit.parse()
-                    && !words.contains(&"warning-only") =>
+                    && options.iter().all(|it| {
+                        ["restart", "force"].contains(it) || it.parse::<u32>().is_ok()
+                    }) =>
             {
                 channel.limit = Some(limit);
                 if !words.contains(&"force") {

@@ -1,0 +1,77 @@
+//! What a hand-written file of FRR's may have, and `show running-config` never prints.
+
+use super::*;
+
+/// Bug 1610.
+#[test]
+fn a_statement_of_the_router_ends_a_family() {
+    let filters_ipv4 = |family, between| {
+        let inside = format!("address-family {family}\n{between}\nneighbor {PEER} route-map M in");
+        let (config, _) = imported(&frr(&inside, "route-map M deny 10"));
+        let import = &config.peer(ip(PEER)).unwrap().group.import;
+        passed(import, "16.0.0.0/24", plain()).is_none()
+    };
+    for family in ["ipv6 unicast", "ipv4 multicast"] {
+        for between in [
+            "neighbor 10.0.0.2 description b",
+            "no neighbor 10.0.0.2 enforce-first-as",
+            "neighbor G peer-group",
+            "bgp log-neighbor-changes",
+        ] {
+            assert!(filters_ipv4(family, between), "{between}");
+        }
+        for between in [
+            "!",
+            "neighbor 10.0.0.2 peer-group G",
+            "neighbor 10.0.0.2 as-override",
+            "neighbor 10.0.0.2 capability orf prefix-list both",
+            "bgp dampening",
+        ] {
+            assert!(!filters_ipv4(family, between), "{between}");
+        }
+    }
+}
+
+/// Bugs 1611, 1650 and 1651.
+#[test]
+fn what_is_half_understood_bars_the_file() {
+    for (inside, rest) in [
+        ("neighbor 10.0.0.1 maximum-prefix 1 warning force", ""),
+        ("aggregate-address 16.0.0.0/8 summary", ""),
+        ("address-family ipv4 uni", ""),
+        ("", "ip prefix P permit 16.0.0.0/8"),
+        ("", "router bg 65000"),
+        ("", "router bgp"),
+        ("", "router bgp 65001"),
+        (
+            "",
+            "bgp as-path access-list A permit 1\nbgp as-path access-list A seq 7 deny 2",
+        ),
+    ] {
+        assert!(is_refused(&frr(inside, rest)), "{inside}{rest}");
+    }
+    for (inside, rest) in [
+        ("neighbor 10.0.0.1 maximum-prefix 1 80 restart 5 force", ""),
+        ("aggregate-address 16.0.0.0/8 as-set", ""),
+        ("address-family ipv4 multicast", ""),
+        ("", "ip protocol bgp route-map M\nrouter babel"),
+        ("", "router bgp 65000\nrouter bgp 65001 vrf red"),
+        (
+            "",
+            "bgp as-path access-list A seq 7 deny 2\nbgp as-path access-list A permit 1",
+        ),
+    ] {
+        assert!(!is_refused(&frr(inside, rest)), "{inside}{rest}");
+    }
+}
+
+/// Bug 1612.
+#[test]
+fn a_default_that_changes_after_a_neighbor_bars_the_file() {
+    let (off, active) = ("no bgp default ipv4-unicast", "neighbor 10.0.0.1 activate");
+    assert!(is_refused(&frr(&format!("{off}\n{active}"), "")));
+    assert!(is_refused(&frr("", "frr defaults datacenter")));
+    exact(&frr("bgp default ipv4-unicast", ""), PEER);
+    let early = frr(active, "").replacen(" neighbor", &format!("{off}\n neighbor"), 1);
+    assert!(!is_refused(&format!("frr defaults datacenter\n{early}")));
+}
