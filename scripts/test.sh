@@ -12,8 +12,7 @@ scenarios=(
     migrate
     maintenance deaths power narrow backbone "takeover --signed" "partition --steering routed"
     interop interop-services vpn half-dead sites partition hostile pause restart rack-loss full-links takeover slow-client flap add-path places
-    smoke "smoke --nodes 1" "smoke --nodes 16"
-    agree "agree --target bird" agree-dump "agree-dump --target bird"
+    "smoke --nodes 16"
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     services-small
     talking
@@ -32,6 +31,9 @@ scenarios=(
     "half-broken --part door-deaf --part follower-large --part one-connection"
     "half-broken --nodes 6 --part leaders-zone-deaf --part between-zones"
     "half-broken --nodes 6 --steering routed --part zone-deaf --part near-rack-cut"
+    # The shortest come last, so that no cores wait for a long one.
+    agree "agree --target bird" agree-dump "agree-dump --target bird"
+    smoke "smoke --nodes 1"
 )
 max_lines=800
 scenario_timeout_s=300
