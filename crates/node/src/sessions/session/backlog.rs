@@ -17,6 +17,9 @@ const SETBACK: isize = 8;
 /// Nine in ten changes of churn are replacements.
 const REPLACEMENT_SETBACK: isize = 32;
 
+/// A pause of growth spares a peer that adds no more routes than this at once, and [`NEW_ROUTES`] a second.
+const SPARED_ROUTES: f64 = 4096.0;
+
 /// Routes that are longer on average keep waiting at their peer. Sending all that shards can gather of
 /// those could take longer than 30 s (P3).
 const ROUTE_BYTES: usize = 128;
@@ -34,6 +37,9 @@ pub(super) struct Backlog {
     trend: isize,
     /// The replaced routes in a row, since the peer last caught up.
     replaced: isize,
+    /// The routes that it has added beyond those of each second, and when those were last taken off.
+    added: f64,
+    added_at: Option<Instant>,
     /// The bytes and the changes of the latest UPDATEs.
     latest: [usize; 2],
 }
@@ -55,6 +61,7 @@ impl Backlog {
         let others = changes - (sign * growth).max(0);
         let kept = (self.trend.abs() - SETBACK * others).clamp(0, 2 * WITHDRAWALS);
         self.trend = sign * kept + growth;
+        self.added = (self.added + growth.max(0) as f64).min(2.0 * SPARED_ROUTES);
         let gained = changes - growth.abs() - REPLACEMENT_SETBACK * growth.abs();
         self.replaced = (self.replaced + gained).clamp(0, 2 * REPLACEMENTS);
     }
@@ -74,8 +81,15 @@ impl Backlog {
         self.latest[0].div_ceil(self.latest[1].max(1))
     }
 
-    pub(super) fn is_announcing_a_table(&self) -> bool {
+    fn is_announcing_a_table(&self) -> bool {
         self.trend >= NEW_ROUTES
+    }
+
+    /// Whether a pause of growth applies to it.
+    pub(super) fn grows_fast(&mut self, now: Instant) -> bool {
+        let time = (self.added_at.replace(now)).map_or(Duration::ZERO, |at| now - at);
+        self.added = (self.added - time.as_secs_f64() * NEW_ROUTES as f64).max(0.0);
+        self.is_announcing_a_table() && self.added > SPARED_ROUTES
     }
 
     /// Whether the peer is announcing, withdrawing or replacing a table.
@@ -150,6 +164,22 @@ mod tests {
                 Some(route_bytes * UNPARSED_ROUTES)
             );
         }
+    }
+
+    /// Bug 1587.
+    #[test]
+    fn a_pause_of_growth_spares_small_bursts_and_a_peer_whose_table_is_over() {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        let mut adds = |routes, at_s| {
+            let now = start + Duration::from_secs(at_s);
+            backlog.grows_fast(now);
+            backlog.note_update(routes, routes);
+            backlog.grows_fast(now)
+        };
+        assert!((0..100).all(|burst| !adds(1500, 3 * burst)));
+        assert!(adds(1_000_000, 300));
+        assert!((301..400).all(|second| adds(580, second)));
+        assert!(!adds(1, 410));
     }
 
     #[test]

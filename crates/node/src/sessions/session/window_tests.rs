@@ -172,14 +172,18 @@ fn a_paced_peers_bytes_never_wait_so_long_that_it_would_resend_too_late() {
 /// Bug 497.
 #[test]
 fn a_pause_of_growth_leaves_a_table_a_trickle_and_ends_no_session() {
-    for (growth, is_paused) in [(1000, true), (-8000, false), (0, false)] {
+    for (growth, is_paused) in [(1000, true), (-1000, false), (0, false)] {
         let mut flood = Flood::slowed_down(0);
-        let backlog = &mut flood.session.reader.progress.backlog;
-        backlog.note_update(8000, growth);
-        backlog.note_size(32_000, 8000);
         flood.pauses_growth = true;
-        flood.run(Duration::from_secs(20));
-        let bytes = flood.run(Duration::from_secs(10));
+        let mut run_second = |_| {
+            let backlog = &mut flood.session.reader.progress.backlog;
+            backlog.note_update(1000, growth);
+            backlog.note_size(4000, 1000);
+            flood.run(Duration::from_secs(1))
+        };
+        let bytes: u64 = Vec::from_iter((0..30).map(&mut run_second))[20..]
+            .iter()
+            .sum();
         assert_eq!((18 * MSS..=22 * MSS).contains(&bytes), is_paused, "{bytes}");
         assert!(!flood.session.fsm.has_ended());
         flood.pauses_growth = false;
