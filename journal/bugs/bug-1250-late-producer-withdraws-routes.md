@@ -10,6 +10,6 @@
 
 **The test.** `bug_1250_partial_costs_make_no_next_hop_unreachable`, and `late_producers_withdraw_kept_routes.py`.
 
-**The cost.** If an area never returns, tracking begins two minutes late. A new file, which 0.2.0 ignores. If the computing node has lost it, nobody is awaited.
+**The cost.** If an area never returns, tracking begins two minutes late. A new file, which 0.2.0 ignores.
 
 **Wrong guesses.** The first fix asked graceful restart whom it awaited. That knows no families (bug 1332), and is off by default (bug 1335). Withholding all costs would send every client to wrong exits.

@@ -2,7 +2,7 @@
 
 **Who found it.** A tester of clients and connectors, with StayRTR. Release 0.2.0 has it too.
 
-**How it showed.** With such a cache ahead of another, an invalid route was announced and withdrawn every few refreshes.
+**How it showed.** With such a cache ahead of another, an invalid route was announced and withdrawn every few refreshes, if those were under 16 s apart.
 
 **The cause.** We accepted its answer in version 0, and asked in version 1 again, for which a cache closes (RFC 8210 section 7).
 

@@ -4,6 +4,7 @@
 The first of two StayRTRs runs with `-protocol 0`, and only it has the ROA that makes one route invalid. Stratus accepts its
 answer in version 0, but asks in version 1 again on that connection, which the cache closes (RFC 8210 section 7). The second
 cache's ROAs then count for seconds, until the first is tried again. Either using the first or refusing it would pass.
+It takes queries less than 16 s apart: with the default `refresh` of 30 s, Stratus only reconnects each time.
 
 Promises: K3, K4, B3.
 Cause: `Connection::query` (stratus/src/outside/rtr.rs) makes a new client for each query, which accepts any lower version and

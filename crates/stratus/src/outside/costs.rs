@@ -74,7 +74,7 @@ pub(super) async fn run(log: Log<'_>, data_dir: &Path, (learns_igp, budget_bytes
         restored: None,
     };
     if costs.summary.routers == 0 && costs.summary.expected.is_none() {
-        costs.summary.expected = super::producers::load(data_dir).await;
+        costs.summary.expected = super::producers::newest(log.nodes, data_dir).await;
     }
     if costs.summary.expected.is_some() {
         costs.restored = restore(log, data_dir).await;

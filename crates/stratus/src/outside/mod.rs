@@ -50,6 +50,7 @@ pub(crate) async fn answer(handle: &Handle, relay: &Relay, data_dir: &Path, ask:
             Some((refreshed_at, stream)) => Some((refreshed_at, relay.hold(stream).await)),
             None => None,
         }),
+        Ask::SavedProducers => postcard::to_stdvec(&producers::read(data_dir).await),
         Ask::SavedCosts(is_whole) => {
             postcard::to_stdvec(&saved_costs::read(data_dir, is_whole).await)
         }

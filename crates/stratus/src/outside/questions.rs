@@ -21,6 +21,8 @@ pub(crate) enum Ask {
     OpenSaved,
     /// Answered with when the node's IGP costs were saved, and if this is true with those too.
     SavedCosts(bool),
+    /// Answered with when the node's list of BGP-LS peers was saved, and with that list.
+    SavedProducers,
 }
 
 pub(super) const CONNECT_TIME: Duration = Duration::from_secs(5);
