@@ -193,12 +193,6 @@ impl Shards {
         (self.reconsidering.newest).awaits_costs_for(&self.rules.newest.config)
     }
 
-    /// Whether the newest configuration learns IGP costs, and has yet to replace an earlier one's decisions.
-    pub fn may_reprice(&self, loc_rib: &LocRib) -> bool {
-        let newest = &self.rules.newest;
-        newest.config.learns_igp() && !loc_rib.is_empty() && loc_rib.oldest_version() < newest.id
-    }
-
     fn retarget(&mut self) {
         let it = &mut self.reconsidering;
         if it.target.version() == it.newest.version() {

@@ -49,8 +49,6 @@ pub(super) struct Reading {
     proposals: usize,
     /// It follows at once on a read that a change has overtaken.
     is_repeat: bool,
-    /// It decides only BGP-LS routes, as the costs for a new configuration come from those.
-    awaits_costs: bool,
 }
 
 impl Reading {
@@ -161,9 +159,7 @@ impl Holdings {
 
     fn end_epoch(&mut self, shard: ShardId, shards: &mut Shards) {
         // The new epoch has fenced off whatever we still have under way for it.
-        if let Some(reading) = self.reading.get_mut(&shard) {
-            (reading.proposals, reading.awaits_costs) = (0, false);
-        }
+        self.reading.entry(shard).and_modify(|it| it.proposals = 0);
         shards.stand_by(shard);
         if self.incomplete.remove(&shard) || shards.has_halted(shard) || !shards.holds(shard) {
             self.cold.insert(shard);
@@ -295,10 +291,7 @@ impl Holdings {
         mesh: &mut Mesh,
     ) -> bool {
         let has_caught_up = |epoch: Epoch| table.is_ready() && table.applied().0 >= epoch.0;
-        // It has been read under the newest configuration, and so must go by the costs for that.
-        let needs_costs = shards.may_reprice(table);
-        let must_wait = needs_costs && shards.awaits_costs();
-        let mut reading = (self.reading.iter()).filter(|(_, it)| !(must_wait && it.awaits_costs));
+        let mut reading = self.reading.iter();
         let ready = reading
             .find(|(shard, it)| self.epoch(**shard).is_some_and(has_caught_up) && it.is_over(view));
         let Some((&shard, read)) = ready else {
@@ -307,21 +300,12 @@ impl Holdings {
         // A change has overtaken its read. It would decide nothing until its turn, so it waits for none.
         // But only once: many reads side by side are slow, and further changes could overtake them for ever.
         let is_repeat = shards.has_halted(shard) && read.missing.is_empty() && !read.is_repeat;
-        let facts = match needs_costs {
-            true => table.facts().version(),
-            false => view.shard(shard).epoch.index(),
-        };
         if is_repeat || !shards.holds(shard) {
             let reading = self.read(shard, view::all_slots(), shards, view, mesh);
             (reading.proposals, reading.is_repeat) = (in_flight, is_repeat);
-        } else if shards.catch_up(shard, facts, table) {
-            if must_wait {
-                self.reading.entry(shard).or_default().awaits_costs = true;
-                shards.activate_link_state(shard, table);
-            } else {
-                self.reading.remove(&shard);
-                shards.activate(shard, table);
-            }
+        } else if shards.catch_up(shard, view.shard(shard).epoch.index(), table) {
+            self.reading.remove(&shard);
+            shards.activate(shard, table);
         }
         true
     }

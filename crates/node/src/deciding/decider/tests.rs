@@ -14,17 +14,12 @@ use crate::mesh::messages;
 use crate::view;
 
 fn config(local_pref: u32) -> Config {
-    config_with(local_pref, "")
-}
-
-fn config_with(local_pref: u32, more: &str) -> Config {
     let text = format!(
         "router = {{ asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }}
          group.all = {{ role = 'client', import = 'in' }}
          peer = [{{ address = '10.0.0.0/24', group = 'all' }}]
          policy.in.default = 'accept'
-         policy.in.term = [{{ name = 'all', then = {{ local_pref = {local_pref} }} }}]
-         {more}"
+         policy.in.term = [{{ name = 'all', then = {{ local_pref = {local_pref} }} }}]"
     );
     Config::parse(&text).unwrap()
 }

@@ -99,30 +99,3 @@ fn but_one_at_a_time_if_changes_keep_overtaking_them() {
     }
     assert_eq!(lone.decider.holdings.reading.len(), 1);
 }
-
-/// Bug 1586. A shard that is taken over is read, as here.
-#[test]
-fn a_shard_that_is_read_during_a_change_of_routers_waits_for_the_costs_but_for_bgp_ls() {
-    let mut lone = Lone::new();
-    let prefix = prefixes().next().unwrap();
-    let config = Arc::new(config_with(200, "igp.routers = ['10.255.0.1']"));
-    (lone.decider.shards).renew_config(config.clone(), rib::PolicyVersion(1));
-    lone.read(shard_of(prefix));
-    lone.settle();
-    assert_eq!(lone.decided(prefix), Some((100, 1)));
-    assert!((lone.decider.shards).is_compared(bgp::Family::LinkState, shard_of(prefix)));
-
-    let mut table = lone.table.write();
-    let mut wanted = rib::Facts::clone(table.facts());
-    wanted.set_cost_summary(rib::facts::CostSummary {
-        wanted: rib::facts::roots_of(&config),
-        ..Default::default()
-    });
-    for entry in table.facts().transaction_to(&wanted) {
-        let index = rib::LogIndex(table.applied().0 + 1);
-        table.apply(index, &entry, |_| true).unwrap();
-    }
-    drop(table);
-    lone.settle();
-    assert!(prefixes().all(|prefix| lone.decided(prefix) == Some((200, 1))));
-}
