@@ -10,4 +10,4 @@
 
 **The test.** `a_sibling_with_the_same_lowest_target_comes_before_a_former_place`, and the case.
 
-**The cost.** If just two VPNs use a prefix and have been given the same lower target, a route that returns joins the other's home. A slow client then got its withdrawal, as in 0.2.0: see [bug 1582](bug-1582-flapped-vpn-route.md).
+**The cost.** If just two VPNs use a prefix and have been given the same lower target, a route that returns joins the other's home. A slow client then gets its withdrawal, as in 0.2.0: see [bug 1582](bug-1582-flapped-vpn-route.md).

@@ -2,8 +2,7 @@
 //!
 //! A slow peer is brought up to date position by position. It sees a replacement without a gap only if both routes have
 //! one home. So a route gets that of a sibling under another route distinguisher, or else its own former home.
-//! A sibling comes first, because its prefix has never been without a route. But one that shares only the lowest target
-//! may be of another VPN, so it gives way to a tombstone, where a slow peer may still hold the route.
+//! A sibling comes first, because its prefix has never been without a route.
 
 use crate::{
     LocRib,
@@ -17,8 +16,7 @@ pub(super) fn place<F: TableFormat>(batch: &mut PartWriter<F>, table: &Table<F>,
     let mut searched = Searched::default();
     batch.set_homes(|change, decision| {
         let key = &change.key;
-        let tombstone = table.home(key);
-        let former = tombstone.or_else(|| loc_rib.former_home::<F>(change.shard, key));
+        let former = (table.home(key)).or_else(|| loc_rib.former_home::<F>(change.shard, key));
         if !F::family(key).is_constrained() {
             return former;
         }
@@ -28,7 +26,7 @@ pub(super) fn place<F: TableFormat>(batch: &mut PartWriter<F>, table: &Table<F>,
         // VPNs may use the same addresses, so only a route with the same lowest target counts as a sibling.
         let usual = Home::of(F::family(key), decision);
         let [with_all_targets, with_lowest] = table.displaced_siblings(key, decision, former);
-        with_all_targets.or(tombstone).or_else(|| {
+        with_all_targets.or_else(|| {
             let other = with_lowest.or(former).filter(|&it| it != usual)?;
             (!table.has_sibling_in(usual, key, &mut searched)).then_some(other)
         })

@@ -13,7 +13,7 @@ fn place(owner: &Owner, key: &Key) -> Span {
     })
 }
 
-fn decide(owner: &mut Owner) {
+fn settle(owner: &mut Owner) {
     while owner.shards.has_work() || owner.shards.wants_barrier() {
         owner.shards.begin_barrier();
         owner.shards.finish_barrier();
@@ -23,10 +23,6 @@ fn decide(owner: &mut Owner) {
             owner.table.apply(index, &batch, |_| true).unwrap();
         }
     }
-}
-
-fn settle(owner: &mut Owner) {
-    decide(owner);
     owner.table.keep(&Pins::new(owner.table.changed()));
     while owner.table.tidy() {}
 }
@@ -128,31 +124,13 @@ fn vpn_route(pe: u8) -> String {
     format!("65000:{pe}:10.0.0.0/24")
 }
 
-fn leave_tombstone(owner: &mut Owner, pe: u8) {
+fn withdraw(owner: &mut Owner, pe: u8) {
     let key = vpn_route(pe).parse::<Key>().unwrap();
     let mut routes = RouteWriter::default();
     routes.withdraw(Route::<Opaque>::named(typed::<Opaque>(&key), 0).to_wire(&mut Vec::new()));
     let session = source(Role::Client, pe).session;
     (owner.shards.apply(session, &routes.take(), |_| true)).unwrap();
-    decide(owner);
-}
-
-fn withdraw(owner: &mut Owner, pe: u8) {
-    leave_tombstone(owner, pe);
     settle(owner);
-}
-
-/// Bug 1582. Two VPNs have been given the same lower target.
-#[test]
-fn a_vpn_prefix_that_a_slow_peer_may_still_hold_keeps_its_place() {
-    let mut owner = Owner::new();
-    let former = announce(&mut owner, 1, &vpn_route(1), &[1001]);
-    announce(&mut owner, 2, &vpn_route(2), &[1002]);
-    announce(&mut owner, 1, &vpn_route(1), &[10, 1001]);
-    announce(&mut owner, 2, &vpn_route(2), &[10, 1002]);
-    leave_tombstone(&mut owner, 1);
-    assert_eq!(owner.table.tombstones(), 1);
-    assert_eq!(announce(&mut owner, 1, &vpn_route(1), &[10, 1001]), former);
 }
 
 /// Bug 913.
