@@ -25,9 +25,19 @@ struct Gap {
 pub(crate) struct BlackHole {
     gap: Option<Gap>,
     owed: Option<u16>,
+    /// The offset of the last gap that an outage has explained.
+    excused: Option<u64>,
 }
 
 impl BlackHole {
+    /// An outage has ended, so the peer gets its time to resend anew. But only once for each gap:
+    /// while routes converge, that is said more often than a claim takes.
+    pub(crate) fn excuse(&mut self) {
+        if let Some(gap) = self.gap.take_if(|gap| Some(gap.offset) != self.excused) {
+            (self.excused, self.owed) = (Some(gap.offset), None);
+        }
+    }
+
     /// The peer has been heard. `missing` is the first offset that it has sent in vain, if any.
     pub(crate) fn on_segment(&mut self, missing: Option<u64>, least_mtu: u16, now: Instant) {
         match &mut self.gap {
@@ -61,5 +71,20 @@ impl BlackHole {
 
     pub(crate) fn poll_mtu(&mut self) -> Option<u16> {
         self.owed.take()
+    }
+}
+
+/// Bug 1562.
+#[test]
+fn nudges_put_the_claim_for_a_gap_off_only_once() {
+    let (mut hole, start) = (BlackHole::default(), Instant::now());
+    for offset in [100, 200] {
+        let first_claim = (0..20).find(|&round| {
+            hole.on_segment(Some(offset), 576, start + MIN_RTO * round);
+            let claim = hole.poll_mtu();
+            hole.excuse();
+            claim.is_some()
+        });
+        assert_eq!(first_claim, Some(4));
     }
 }
