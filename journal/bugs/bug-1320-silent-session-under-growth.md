@@ -9,7 +9,8 @@ It was a different peer in each of three runs of four. In the two whose logs wer
 
 **Fix.** None was tried. It did not show in three runs on four cores after [the fix of bug 149](bug-149-flood-outruns-export.md), which is too few to tell.
 
-**Test.** `attack_during_restarts.py growth`, on three cores.
+**Test.** `CORES=2 ONLY=timeout attack_during_restarts.py growth` is expected to fail. That attack, on two cores of a busy machine, made hold timers expire in its one run.
+A healthy node was also taken out in it, so it does not tell this bug from bug 686.
 
 **Seen once more,** in the attack of single bytes. Other work had taken the cores so far that `kill` needed 7 s to return, and the later attackers wrote a seventh of their usual bytes. No node was taken out during the silence.
 So it does not need growth, and is most likely bug 686. It did not show in the growth attack in any of seven runs on four or eight cores.

@@ -14,7 +14,8 @@ A node whose port only filters IP still hears its gateway, and so draws no peer'
 
 **The cost.** A session goes back to its owner's port every 10 s, and stalls again. The longest silence was 2.8 s among three nodes, and 4.9 s among five.
 
-**What is left,** by reading. Each node on the router's side is tried first, so with many nodes or a short hold time the right one comes too late. No new session opens from the far side.
+**What is left.** Each node on the router's side is tried first, so with many nodes or a short hold time the right one comes too late. No new session opens from the far side, unless its host has one already.
+`HOW=crowd` with a hold time of 3 s, and `HOW=newcomer`, are expected to fail. Nine nodes kept all sessions at 9 s, and three at 3 s, in one run each.
 `show cluster` does not know that these sessions depend on the nodes there, and counts the failure of those as harmless. BFD was not tried.
 
 **A wrong guess.** That it needed a role for each group of sessions.

@@ -77,5 +77,11 @@ So is `small_floods_do_not_add_up_between_rests`: the thirty-second is granted a
 
 **What is still open, in short.** When a dead or drained node's work takes another past seven eighths of its share for routes, and its peers have together added over a thirty-second of that share since three quarters, those that added most are closed. A feed's return from a dip of over an eighth of its routes can count as that, chiefly if the node ends beyond fifteen sixteenths, was over three quarters before, or has just given up work. And the eighth that a peer may add as churn is granted anew after each copy of the Loc-RIB, and the thirty-second after each minute below three quarters, so peers that add that much each time can pass the share.
 
-**One attempt is left, and was not made.** The open case closes a feed at 91%, because its earlier size is remembered in bytes of a placement that the death has changed. The number of routes in its last session does not depend on placement,
-and could excuse a return up to fifteen sixteenths. Shards would have to learn that number. Beyond the share no rule helps, as somebody's routes must go. To pause such a peer, as for bug 497, waits for memory that only a node's return brings.
+## An attempt with the number of routes, which failed
+
+A peer's earlier size is remembered in bytes of a placement that a death changes, and its number of routes is not. So [each node remembered the most paths](../../experiments/excuse-by-route-count.patch) with which a peer had rested,
+and closed none that was within that number while a sixteenth was free.
+
+The open case still failed in 4 runs of 4. In the one that was traced, the feed was excused at 92 and 93%, and closed at fifteen sixteenths with about 250,000 of its 290,000 routes back.
+Four tests of the blame failed too, among them `peers_that_have_had_the_same_room_in_turn_cannot_all_return_to_it`: a number that a peer once had says nothing of who has that room now.
+To go beyond fifteen sixteenths is bug 181 again, and beyond the share somebody's routes must go. To pause such a peer, as for bug 497, waits for memory that only a node's return brings.

@@ -40,3 +40,18 @@ The simulator has no kernel queues, so it cannot show the flood's part.
 With that attack alone on four cores, ingress failed over 340 times in seven minutes. We guessed that the flooders seem silent because their own packets are policed, so a policed session reported no silence.
 In one run of 130 s each there were 62 failovers with that rule, and 72 without. One bystander's session ended without it, and none with it, which so few runs cannot tell from chance. It is in the same patch.
 So the silent peers are mostly not being policed at that moment. Where their packets are lost was not traced.
+
+## A third attempt, which did not help
+
+[The journal carried](../../experiments/policed-across-moves.patch) whether a connection is policed, so that its next owner went on with that at once. These are single runs of that attack, side by side on a machine with a load of 140.
+
+| | as it is | with the patch |
+| --- | --- | --- |
+| four cores | passed in 95 s | passed in 98 s |
+| two cores | passed in 278 s | no verdict within 400 s |
+| there: connections newly policed | 895 | 1,524 |
+| there: log lines about peers that were not heard | 143 | 275 |
+
+The second run was half as long again, so both rates are about what they were. Moves are probably not what ends the policing.
+
+**The test.** `PART=floods-routed ONLY=lost attack_during_restarts.py own` is expected to fail. In the runs above ingress kept failing over, but no session ended.

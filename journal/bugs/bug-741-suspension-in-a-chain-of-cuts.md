@@ -60,4 +60,4 @@ The first build cost 3 ms in one room and 17 for a zone. Its extra heartbeat put
 
 **Open.** On starved cores the case needed 0.38 to 0.72 s for its cuts, and two sessions timed out in 6 of 21 such runs, all within 0.38 to 0.55 s.
 The first three cuts leave several connected majorities. The leader keeps n0, n1 and n2, and takes n3 and n4 out, while the fourth cut is too young to count. That one then costs n2, before the sessions of those three have been copied.
-A longer wait would only move that window. The simulator keeps another majority for the same seeds with and without the fix, and with no suspension. The release was not tried with such slow cuts.
+A longer wait would only move that window, and [a hand-over of the last copies](bug-812-slower-chain-of-cuts.md) was tried. The simulator keeps another majority for the same seeds with and without the fix, and with no suspension. The release was not tried with such slow cuts.
