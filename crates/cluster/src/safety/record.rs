@@ -51,6 +51,8 @@ pub(crate) struct Record {
     pub(crate) releases: Releases,
     pub(crate) duty: Duty,
     pub(crate) secrets: Secrets,
+    /// Those of `drained` that are no last resort. The file has this only if there are any.
+    pub(crate) forced_drains: BTreeSet<NodeId>,
 }
 
 impl Record {
@@ -67,6 +69,7 @@ impl Record {
             releases: Releases::default(),
             duty: Duty::Speaking,
             secrets: Secrets::default(),
+            forced_drains: BTreeSet::new(),
         }
     }
 
@@ -81,6 +84,8 @@ impl Record {
         };
         let copies = Secrets::take_from(&mut releases, stamp);
         let (secrets, rest) = postcard::take_from_bytes(rest).unwrap_or((copies, rest));
+        let (forced_drains, rest) =
+            postcard::take_from_bytes(rest).unwrap_or((BTreeSet::new(), rest));
         Ok((
             Record {
                 identity,
@@ -93,6 +98,7 @@ impl Record {
                 releases,
                 duty,
                 secrets,
+                forced_drains,
             },
             rest,
         ))
@@ -202,6 +208,7 @@ impl DiskFile {
         let record = &mut new.record;
         (record.version, record.identity.source) = (version, old.position());
         record.drained = &old.drained & &record.settings.node_ids().collect();
+        record.forced_drains = &old.forced_drains & &record.drained;
         record.releases = old.releases.clone();
         record.duty = old.duty.clone();
         new
@@ -226,7 +233,9 @@ impl DiskFile {
     pub fn to_bytes(&self) -> Bytes {
         let mut record = self.record.clone();
         record.secrets.copy_into(&mut record.releases);
+        let forced_drains = std::mem::take(&mut record.forced_drains);
         let mut bytes = postcard::to_stdvec(&record).expect("a record is plain data");
+        assert_eq!(bytes.pop(), Some(0), "a record ends with the forced drains");
         // `Duty::Speaking` is one byte, and without it earlier releases can read the rest.
         let format = if self.record.duty == Duty::Speaking {
             let secrets = postcard::to_stdvec(&self.record.secrets).expect("they are plain data");
@@ -235,6 +244,9 @@ impl DiskFile {
         } else {
             SILENT_FORMAT
         };
+        if !forced_drains.is_empty() {
+            bytes.extend(postcard::to_stdvec(&forced_drains).expect("they are plain data"));
+        }
         bytes.extend(xxh3_64_with_seed(&bytes, format).to_le_bytes());
         bytes.into()
     }

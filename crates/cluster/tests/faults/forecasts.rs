@@ -153,6 +153,27 @@ fn a_drained_node_works_while_no_other_reaches_the_peers_unless_the_drain_was_fo
     }
 }
 
+/// Bug 1613.
+#[test]
+fn a_loss_of_power_keeps_whether_a_drain_was_forced() {
+    for (is_forced, state) in [(true, NodeState::Drained), (false, NodeState::Up)] {
+        let mut world = World::new(3, 439);
+        world.has_routes = true;
+        (0..3).for_each(|node| world.start(node));
+        world.settle();
+        world.change(0, Change::Drain(id(0))).unwrap();
+        if is_forced {
+            force(&mut world, 1, Change::Drain(id(0))).unwrap();
+        }
+        (0..3).for_each(|node| world.kill(node));
+        (0..3).for_each(|node| world.start(node));
+        world.settle();
+        (1..3).for_each(|node| world.process(node).worker.health.deaf = true);
+        world.run(ms(15_000));
+        assert_eq!(world.map(1).state(id(0)), state);
+    }
+}
+
 /// Bug 286: the two that hear each other may be the ones beyond the cut.
 #[test]
 fn a_node_that_probes_blame_is_only_suspected_while_no_peer_answers_the_others() {
