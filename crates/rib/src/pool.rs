@@ -60,6 +60,8 @@ fn part_of(hash: u32) -> usize {
 }
 
 impl<T: PartialEq> Pool<T> {
+    const ITEM_WEIGHT: Weight = Weight::ordinary(size_of::<Item<T>>() + size_of::<(u32, PoolId)>());
+
     /// Finds or adds a string, and counts the caller as one of its users. `epoch` is part of `extra`.
     pub(crate) fn intern(&mut self, hash: u64, bytes: &[u8], extra: T, epoch: u64) -> PoolId {
         let mut hash = hash as u32;
@@ -125,13 +127,52 @@ impl<T: PartialEq> Pool<T> {
         }
     }
 
-    fn remove(&mut self, id: PoolId) {
-        let item = &mut self.items[id.0 as usize];
-        let part = &mut self.index[part_of(item.hash)];
-        if let Ok(entry) = part.find_entry(spread(item.hash.into()), |&(_, other)| other == id) {
+    /// Frees the item whose bytes `heir` uses, if that is kept only for `heir` and `beside`. Otherwise
+    /// a table that is sent again in a new epoch would have two items for each string. Returns what is freed.
+    #[inline]
+    pub(crate) fn inherit(&mut self, heir: PoolId, beside: Option<PoolId>) -> Option<Weight> {
+        let holder = self.holder_of(heir)?;
+        let beside = beside.filter(|&it| it != heir && self.holder_of(it) == Some(holder));
+        let others = u32::from(beside.is_some());
+        if self.items[holder.0 as usize].users != 1 + others {
+            return None;
+        }
+        self.unlist(heir);
+        let old = &mut self.items[holder.0 as usize];
+        let bytes = std::mem::replace(&mut old.bytes, Bytes::Own(Box::default()));
+        let hash = old.hash;
+        old.users = 0;
+        self.free.push(holder);
+        let listed = self.index[part_of(hash)].find_mut(spread(hash.into()), |it| it.1 == holder);
+        listed.expect("an item with a user is in the index").1 = heir;
+        let new = &mut self.items[heir.0 as usize];
+        (new.bytes, new.hash, new.users) = (bytes, hash, new.users + others);
+        if let Some(beside) = beside {
+            self.items[beside.0 as usize].bytes = Bytes::Of(heir);
+        }
+        Some(Self::ITEM_WEIGHT)
+    }
+
+    #[inline]
+    fn holder_of(&self, id: PoolId) -> Option<PoolId> {
+        match self.items[id.0 as usize].bytes {
+            Bytes::Own(_) => None,
+            Bytes::Of(holder) => Some(holder),
+        }
+    }
+
+    fn unlist(&mut self, id: PoolId) {
+        let hash = self.items[id.0 as usize].hash;
+        let part = &mut self.index[part_of(hash)];
+        if let Ok(entry) = part.find_entry(spread(hash.into()), |&(_, other)| other == id) {
             entry.remove();
         }
+    }
+
+    fn remove(&mut self, id: PoolId) {
+        self.unlist(id);
         self.free.push(id);
+        let item = &mut self.items[id.0 as usize];
         match std::mem::replace(&mut item.bytes, Bytes::Own(Box::default())) {
             Bytes::Of(holder) => self.release(holder),
             Bytes::Own(bytes) => {
@@ -174,12 +215,11 @@ impl<T: PartialEq> Pool<T> {
     #[inline]
     pub(crate) fn weight_if_unshared(&self, id: PoolId) -> Option<Weight> {
         let item = Some(&self.items[id.0 as usize]).filter(|it| it.users == 1)?;
-        let offset = Weight::ordinary(size_of::<Item<T>>() + size_of::<(u32, PoolId)>());
         let bytes = match &item.bytes {
             Bytes::Own(bytes) => Weight::of_set(bytes.len()),
             &Bytes::Of(holder) => self.weight_if_unshared(holder).unwrap_or_default(),
         };
-        Some(offset + bytes)
+        Some(Self::ITEM_WEIGHT + bytes)
     }
 
     /// How many distinct strings have a user.
@@ -201,6 +241,42 @@ mod tests {
         let mut pool = Pool::default();
         (0..1000).for_each(|epoch| _ = pool.intern(7, b"set", epoch, epoch));
         assert!(BTreeSet::from_iter(pool.items.iter().map(|it| it.hash)).len() > 990);
+    }
+
+    #[test]
+    fn items_that_inherit_their_bytes_are_found_and_charged_as_before() {
+        let (mut pool, mut rng) = (Pool::default(), StdRng::seed_from_u64(1));
+        let (mut held, mut charged) = (Vec::<(PoolId, u8, u64)>::new(), Weight::default());
+        let intern = |pool: &mut Pool<u64>, byte: u8, epoch| {
+            pool.intern((byte % 2).into(), &[byte; 100], epoch, epoch)
+        };
+        let mut inherited = 0;
+        for step in 0..20_000 {
+            if step < 19_000 && rng.random_range(0..16) >= held.len() {
+                let (byte, epoch) = (rng.random_range(0..4u8), rng.random_range(0..4u64));
+                let id = intern(&mut pool, byte, epoch);
+                charged += pool.weight_if_unshared(id).unwrap_or_default();
+                held.push((id, byte, epoch));
+            } else if !held.is_empty() {
+                let [heir, beside] = [(); 2].map(|()| held[rng.random_range(0..held.len())].0);
+                if let Some(freed) = pool.inherit(heir, Some(beside)) {
+                    charged -= freed;
+                    inherited += 1;
+                }
+                let (id, ..) = held.swap_remove(rng.random_range(0..held.len()));
+                charged -= pool.weight_if_unshared(id).unwrap_or_default();
+                pool.release(id);
+            }
+            for &(id, byte, epoch) in &held {
+                assert_eq!((pool.bytes(id), *pool.extra(id)), (&[byte; 100][..], epoch));
+                assert_eq!(intern(&mut pool, byte, epoch), id);
+                pool.release(id);
+            }
+        }
+        assert!(inherited > 500, "{inherited}");
+        assert_eq!((charged, pool.len()), (Weight::default(), 0));
+        assert_eq!(pool.free.len(), pool.items.len());
+        assert!(pool.index.iter().all(HashTable::is_empty));
     }
 
     /// Few hashes, so that different strings collide too.

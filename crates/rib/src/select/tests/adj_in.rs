@@ -164,3 +164,59 @@ fn a_stale_route_is_hidden_but_can_be_listed_and_copied_until_it_is_purged() {
         assert_eq!((held.len(), held.set_count()), (1, 1));
     }
 }
+
+/// Route `number` of a table in which five routes share each attribute set.
+fn of_a_table(number: u32) -> (Vec<u8>, Nlri) {
+    let prefix = Prefix::from(IpAddr::from((number + (20 << 24)).to_be_bytes()));
+    (through(&[1, 1 + number / 5]).to_bytes(), prefix.into())
+}
+
+#[test]
+fn a_table_that_is_sent_again_in_a_new_epoch_takes_no_more_room() {
+    let mut routes = AdjIn::default();
+    let weights = [0, 1, 2].map(|epoch| {
+        routes.set_epoch(epoch);
+        for (attrs, nlri) in (0..50_000).map(of_a_table) {
+            assert!(send(&mut routes, Some(&attrs), (nlri, None)).is_some());
+        }
+        routes.weight().bytes
+    });
+    assert!(
+        weights.iter().all(|&it| it <= weights[0] + weights[0] / 50),
+        "{weights:?}"
+    );
+}
+
+#[test]
+fn nor_is_its_peer_charged_more_in_the_shards() {
+    let validating = "[[policy.in.term]]\nmatch.rpki = ['invalid']\nthen.action = 'reject'\n\
+                      [rpki]\ncaches = ['192.0.2.53:323']";
+    for (more, role) in [("", Role::Client), (validating, Role::Ebgp)] {
+        let (mut owner, from) = (Owner::with(more), source(role, 1));
+        owner.shards.add_source(from.clone());
+        let charges = [0, 1, 2].map(|epoch| {
+            let mut writer = RouteWriter::default();
+            writer.set_label(crate::RunLabel {
+                epoch,
+                ..Default::default()
+            });
+            for (attrs, nlri) in (0..1000).map(of_a_table) {
+                names::write(&mut writer, Some(&attrs), nlri, 0);
+            }
+            (owner.shards.apply(from.session, &writer.take(), |_| true)).unwrap();
+            owner
+                .shards
+                .charges()
+                .map(|(_, it)| it.bytes)
+                .sum::<usize>()
+        });
+        assert!(charges[0] > 0);
+        assert_eq!(charges, [charges[0]; 3]);
+        owner.shards.remove_peer(from.address);
+        owner.settle();
+        assert_eq!(
+            (owner.shards.charges().count(), owner.shards.set_count()),
+            (0, 0)
+        );
+    }
+}
