@@ -229,7 +229,10 @@ impl Payers {
             true => FEW_ROUTES_BYTES,
             false => CHURN_BYTES.max(free_bytes / 8),
         };
-        let spare_bytes = free_bytes.saturating_sub(census.room_bytes / 16);
+        // What a return will take cannot be told beforehand, as best paths that pass back need no room.
+        // So allowances stay whole until only a sixteenth is free, and are then cut to what is held.
+        let is_full = free_bytes <= census.room_bytes / 16;
+        let cut = |allowed: usize, held| if is_full { allowed.min(held) } else { allowed };
         self.forget_absent(census);
         if self.baselines[0].is_none() && !census.is_copying {
             for (&peer, charge) in &census.charges {
@@ -246,15 +249,15 @@ impl Payers {
                 allowed: it,
             } = self.allowances.entry(peer).or_default();
             let held_bytes = census.charges[&peer].ordinary_bytes();
-            it.uncounted_bytes = (it.uncounted_bytes.min(held_bytes + spare_bytes))
-                .max(held_bytes.saturating_sub(grown_bytes));
+            it.uncounted_bytes =
+                cut(it.uncounted_bytes, held_bytes).max(held_bytes.saturating_sub(grown_bytes));
             let grown_bytes = grown_bytes.min(held_bytes.saturating_sub(it.uncounted_bytes));
             // This only lets a peer go on. What it has been allowed stays so when its paths become the best.
             let overcharged_bytes = overcharges[&peer];
             if grown_bytes <= free_bytes + overcharged_bytes.min(grown_bytes / 3 * 2) {
                 *last_bytes = grown_bytes;
             }
-            it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(*last_bytes);
+            it.most_bytes = cut(it.most_bytes, grown_bytes).max(*last_bytes);
             named.extend((grown_bytes > it.most_bytes + tolerated_bytes).then_some(peer));
         }
         named

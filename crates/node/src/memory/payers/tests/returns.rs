@@ -174,6 +174,51 @@ fn but_not_to_room_that_another_has_taken_meanwhile() {
     assert!(node.used_bytes() <= 88 * MIB);
 }
 
+/// Peer 1 had the best paths of three feeds that fill 84 MiB. It has gone, and peer 2 has them.
+fn with_the_best_feed_gone() -> Node {
+    let mut node = Node::default();
+    for step in 1..=84 {
+        (1..=3).for_each(|it| node.charge(it).placed = Weight::ordinary(step * 15 * MIB / 84));
+        node.charge(1).everywhere = Weight::ordinary(step * 39 * MIB / 84);
+        node.review();
+    }
+    let everywhere = node.charge(1).everywhere;
+    node.charges.remove(&[10, 0, 0, 1].into());
+    node.charge(2).everywhere = everywhere;
+    node.charge(2).effects.inherited_bytes = everywhere.bytes as i64;
+    node.review();
+    assert_eq!(node.closed, []);
+    node
+}
+
+#[test]
+fn the_best_feed_needs_no_room_for_the_best_paths_that_pass_back_to_it() {
+    let mut node = with_the_best_feed_gone();
+    for _ in 0..128 {
+        node.charge(1).everywhere += Weight::ordinary(39 * MIB / 128);
+        node.charge(2).everywhere -= Weight::ordinary(39 * MIB / 128);
+        node.charge(2).effects.inherited_bytes -= 39 * MIB as i64 / 128;
+        node.add(&[1], 15 * MIB / 128, 15 * MIB / 128, false);
+    }
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn but_other_routes_in_their_place_do_not_take_the_node_past_its_budget() {
+    for (step_bytes, work_mib) in [MIB / 8, MIB, 2 * MIB]
+        .into_iter()
+        .flat_map(|it| (0..24).map(move |mib| (it, mib)))
+    {
+        let mut node = with_the_best_feed_gone();
+        node.is_taking_on_work = true;
+        node.add(&[3], work_mib * MIB, MIB, false);
+        node.is_taking_on_work = false;
+        node.add(&[1], 100 * MIB, step_bytes, false);
+        assert!(node.closed.contains(&(1, Excess::Growth)));
+        assert!(node.used_bytes() <= 99 * MIB, "{step_bytes} {work_mib}");
+    }
+}
+
 #[test]
 fn its_return_may_pass_seven_eighths_for_what_is_on_its_way() {
     let (mut node, bytes) = with_a_feed_that_has_gone(1);
