@@ -11,6 +11,8 @@ Neither counts as anybody's growth. So the bill went to whoever had added most s
 
 **The tests.** `a_feed_that_has_loaded_does_not_pay_for_the_input_and_churn_of_another`, and the case `graceful_restart_closes_an_idle_feed`.
 
+The 3% more were the second entries of [bug 1589](bug-1589-graceful-restart-counts-as-growth.md), whose fix alone also lets the case pass.
+
 **The cost.** A flood may add 256 KiB more before it is stopped.
 
 **What is left.** That feed still pays if the node passes fifteen sixteenths, or if it grows itself at that moment.

@@ -18,7 +18,7 @@ For `FLAP=1` we did not find which rule fires. The dip takes the node below thre
 **How ordinary.** Plain use (an upstream's session flaps), on a node that is past the warning at 70%, but whose routes fit.
 
 **The fix.** A peer's allowance outlasts its routes and the count. It also remembers how much of the peer's charge did not count as growth, which is what the flap of the first feed lost when the count began again.
-Both parts shrink to what leaves a sixteenth free. Sizes are noted about once a second also while half is free (`return_below_half_is_forgotten`).
+Both parts shrink to what leaves a sixteenth free ([bug 1561](bug-1561-best-transit-is-closed-on-return.md) has changed when). Sizes are noted about once a second also while half is free (`return_below_half_is_forgotten`).
 And a return to the fullest moment of the last count may pass seven eighths, as one to a moment below three quarters already could (`fast_return_passes_seven_eighths`). A tester found those two.
 Every node tells these allowances to one that enters service, which may never have seen the feed's table (`RESTART=1`).
 
