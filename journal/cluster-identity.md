@@ -96,12 +96,12 @@ a joint record, no joint record, and no `standalone` line. The other forms in th
 - A cluster of one that restarts in the middle of its growth waits until `standalone` is put back.
 - A cluster of one stays down if its file is lost, or its `[cluster]` unreadable.
 
-## A fence that came later
+## A fence that was not built
 
 A door's holder announces it four times a second. A node that hears an unknown MAC do so during its 2 s of listening could wait, which would catch
 restored images and whole bench machines. Three machines in the lab heard those announcements; probes from members' MACs got no answer. But it does nothing
 under `routed`, or while the true cluster is down, and any host can forge it, so it would need an override.
-It was built for [bug 348](bugs/bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches), without one: a forger takes the peers' packets anyway.
+It was later [tried, and undone](bugs/bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches).
 
 ## A second reader and tester
 

@@ -6,14 +6,12 @@
 
 **The cause.** Nodes that agree compare their events only every 10 s, unless one has news. The hung thread is the one that would tell it.
 
-**The fix.** Whenever the nodes in service have changed and the cluster has settled, the leader asks all for their sessions. It writes the end of each that the events show as established and that no node has, and says that the time and the reason were lost.
-It writes nothing unless every node has answered for every slot, and it fetches their events again a second later, so that an end which is only on its way is told once. This also covers the last 0.25 s before a plain crash.
+**The fix.** Two attempts failed. In the first, the leader wrote an event when a node went out that had been asked in vain, but nobody had asked in those 3 s.
 
-**The test.** The case `hung_node_loses_events_silently.py`.
+In [the second](../../experiments/lost-session-ends.patch), the leader asked all nodes for their sessions whenever those in service had changed, and wrote the end of each that no node had, without a reason. The case then listed all five ends.
+It was undone, as a node that was only paused or cut off comes back with the true ends, which were then listed twice, and lost their reasons ([bug 1674](bug-1674-returned-node-has-ends-told-twice.md)). That takes one fault, and this bug two.
+It also missed sessions that came back during the hang (`HOW=back`). To work, it needs a kind of record that gives way to the true end, which is a new message between nodes.
 
-**The cost.** One query like that of `show summary` after each change of the nodes in service.
+**The test.** The case `hung_node_loses_events_silently.py`, which is expected to fail.
 
-**What is left.** The true reason is only in the dead node's log. A session that both ended and came back during the hang, or began and ended in it, leaves no difference to find. `HOW=back` shows that, and is expected to fail.
-Only a second thread that passes events on would keep those, and that one can hang too.
-
-**Wrong guesses.** That the node was known to be silent. In a first attempt, the leader wrote an event when a node went out that had been asked in vain, but nobody had asked in those 3 s.
+**Wrong guesses.** That the node was known to be silent. That a node which is out of service will never tell its events.

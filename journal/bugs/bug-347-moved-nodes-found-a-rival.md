@@ -23,5 +23,4 @@
 **What is left.** Those texts go back 20 versions, or 4 MiB. A node that was removed before that, and then dropped by the earlier release, is on no disk any more.
 `even_if_no_text_that_is_kept_names_them` shows that, and is expected to fail. The earlier release writes only what it knows, so this needs a new mechanism: a file of former nodes beside the record, which members pass to each other.
 
-**Since then.** The cluster's id keeps empty disks from forming a cluster, and [images listen for the cluster](bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches) on the peers' segment, so they need not be called.
-What is left is what is left of bug 348, and has the same test.
+**Since then.** The cluster's id keeps empty disks from forming a cluster. Images that nobody calls are in the position of those of bug 348, so [its attempt](bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches) was one at this bug too, and its case shows both.

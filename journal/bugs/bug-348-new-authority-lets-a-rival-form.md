@@ -31,17 +31,15 @@ So the procedure now says to install first and restart afterwards, and how to wr
 
 A second reader pointed out that such images still share the peers' segment with the cluster, which announces its ingress addresses there four times a second.
 
-**The fix.** Under `link` steering, every starting node listens for that until it is in a cluster, as [a new one](bug-993-forgotten-shadow.md) did already. It is no founder until 10 s after the last announcement from a MAC that no hello has named. It may still join.
-The innocent situations are these:
+**The attempt.** With [this patch](../../experiments/listen-before-founding.patch), every starting node listens for that under `link` steering, as [a new one](bug-993-forgotten-shadow.md) does. It is no founder until 10 s after the last announcement from a MAC that no hello has named.
+A shadow, a released cluster and an address that only a draft has are excused. In `images_form_a_second_cluster.py`, two clusters served without it and one with it, also with `HOW=first`.
+Nine restarts of a majority beside a living node (`HOW=own`) took 3.2 to 4.7 s without it, and 3.4 to 4.6 s with it.
 
-- Its own cluster announces, and then loses its majority. A hello has named that MAC, or does when that node is back. A node without a lease announces nothing, so any other wait ends.
-- It is a shadow, or has handed its sessions over. That is judged by the newest record that it has heard of, and not by its own disk.
-- Its file is a draft with another cluster's address. An address counts only if the saved configuration has it too.
+**Why it was undone.** It let other hosts keep a sound cluster down after a loss of power, which is worse than this bug.
 
-**The test.** The case `images_form_a_second_cluster.py`. Before, two clusters served, and the client's session was reset. With `HOW=own`, two nodes of three restart beside the third: nine such restarts took 3.2 to 4.7 s before, and 3.4 to 4.6 s after.
+- Announcements in another VLAN did so for good ([bug 1670](bug-1670-other-vlan-keeps-the-cluster-down.md)). That was mended, but any host on the segment can send the same, and nothing proves who has sent an announcement.
+- Images that had formed first kept the real cluster waiting, and served their old configuration. The older case `wrong_disks.py rival_stops` no longer ran either.
+- Its message hid the true reasons why a node waits ([bug 1671](bug-1671-waiting-node-blames-its-own-cluster.md)).
+- It missed images that boot together with the cluster (`HOW=together`), or whose port gets its carrier late ([bug 1672](bug-1672-images-form-before-their-port-is-up.md)). Under `routed` steering it did nothing.
 
-**The cost.** A packet socket until the node has joined. Whoever announces the service address keeps the cluster down after a loss of power, but such a host takes the peers' packets anyway.
-If the images form first, it is the real cluster that waits, and says for which MAC (`HOW=first`).
-
-**What is left.** Images that boot at the same time as the cluster, or on another segment, hear nothing that a cluster's own cold start would not (`HOW=together`, which is expected to fail). Nothing on their disks or links differs from that start, which must succeed.
-Under `routed` steering only a ping could tell, and its answer does not say whether the node's own cluster has sent it. Every restart of a majority would then wait 10 s longer, so that was not done.
+**What is left.** The case is expected to fail. Images that no member reaches have the disks and the links of a cluster's own cold start, which must succeed. The only other evidence is on the peers' segment, and is neither authentic nor always there.

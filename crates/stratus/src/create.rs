@@ -305,6 +305,13 @@ fn refuse_outdated(
         let has_left_second = node.second_address != saved.second_address
             && (earlier.iter())
                 .any(|it| it.name == *name && it.second_address == node.second_address);
+        if let Some(added) = saved.second_address.filter(|_| has_left_second) {
+            ensure!(
+                node.second_address.is_some() || node.address != saved.address,
+                "the file gives {name} no `second_address`, but the backup shows that it has since got \
+                 {added}; correct the file, or if {name} has lost that again, add --moved-back {name}"
+            );
+        }
         let first = has_left_first.then_some((node.address, Some(saved.address)));
         let second =
             (node.second_address.filter(|_| has_left_second)).map(|it| (it, saved.second_address));

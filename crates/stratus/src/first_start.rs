@@ -1,11 +1,9 @@
-//! Keeps a starting node from forming a cluster while another serves its addresses.
+//! Keeps a new cluster from forming while another serves its addresses.
 //!
-//! A new cluster needs all its nodes, so it is enough that the one waits on which it was created. Later, every
-//! node looks, as its disk may be an image of a former member. It must then tell another cluster from its own,
-//! which only the MAC in an announcement can, so it does not look under `routed` steering.
+//! A new cluster needs all its nodes, so it is enough that the one waits on which it was created. A cluster
+//! that has formed once never looks again, or any host could keep it down after a loss of power.
 
 use std::{
-    collections::BTreeMap,
     io::Read,
     net::{IpAddr, SocketAddr},
     time::{Duration, Instant},
@@ -27,12 +25,12 @@ pub(crate) fn guard(
     handle: &Handle,
     cluster: ClusterId,
     saved: Option<&[u8]>,
-    (file, interface): (&Config, &str),
+    interface: &str,
 ) -> anyhow::Result<()> {
     let record = saved.and_then(|it| DiskFile::decode(it).ok());
     let is_due = |it: &DiskFile| it.cluster() == Some(cluster) && it.is_unused() && it.speaks();
     let Some(record) = record.filter(is_due) else {
-        return guard_restart(handle, file.doors(), interface.to_owned());
+        return Ok(());
     };
     let config = Config::shared(&record.settings().text)?;
     let find = served_address(&config, interface);
@@ -61,55 +59,6 @@ pub(crate) fn guard(
             }
             std::thread::sleep(PING_INTERVAL);
         }
-    };
-    std::thread::Builder::new()
-        .name("first".into())
-        .spawn(watch)?;
-    Ok(())
-}
-
-/// It has heard any other cluster within the time for which a starting node listens for calls anyway.
-fn guard_restart(handle: &Handle, doors: Vec<IpAddr>, interface: String) -> anyhow::Result<()> {
-    if doors.is_empty() {
-        return Ok(());
-    }
-    let control = handle.control.clone();
-    let watch = move || {
-        let (mut strangers, mut obstacle, mut config) = (BTreeMap::new(), None, None);
-        while let Ok(segment) = Segment::open(&interface) {
-            strangers.extend((segment.hear_announcement(&doors)).map(|it| (it, Instant::now())));
-            let (tell, told) = std::sync::mpsc::channel();
-            control.send(Letter::Call(Box::new(move |member: &mut Member, now| {
-                let status = member.status(now);
-                member.set_obstacle(obstacle.filter(|_| !status.has_majority));
-                strangers.retain(|(_, mac), at| {
-                    now.saturating_duration_since(*at) < LEAST_SILENCE
-                        && member.would_compete_with(mac.0)
-                });
-                _ = tell.send((!status.has_majority).then_some((strangers, status.settings)));
-            })));
-            let Ok(Some((left, settings))) = told.recv() else {
-                return;
-            };
-            strangers = left;
-            // The file may be a draft. The configuration in force may be long, so it is read only now.
-            if !strangers.is_empty() {
-                config = Config::shared(&settings.text).ok();
-            }
-            let in_force = config.as_ref().map_or(Vec::new(), |it| it.doors());
-            let found = strangers.keys().find(|it| in_force.contains(&it.0));
-            obstacle = found.map(|(address, mac)| {
-                format!(
-                    "waits, as {mac} serves {address}, and is no node that this one reaches; if the \
-                     real cluster runs there, check the links to it, and whether this machine has been \
-                     removed; otherwise stop the cluster that runs there"
-                )
-            });
-            std::thread::sleep(PING_INTERVAL);
-        }
-        control.send(Letter::Call(Box::new(|it: &mut Member, _| {
-            it.set_obstacle(None)
-        })));
     };
     std::thread::Builder::new()
         .name("first".into())

@@ -1,7 +1,7 @@
 //! What has happened lately, to nodes and to sessions.
 //!
 //! A session's events are written by its owner. The leader writes the cluster's, and the end of sessions
-//! that were lost with all their copies, or whose owner failed before it told of it. Each node copies what it lacks from any other, in the
+//! that were lost with all their copies. Each node copies what it lacks from any other, in the
 //! background and again before it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use axum::response::Response;
 use cluster::{Map, NodeId};
 use control::events::{EventLog, Facts, Progress, Report, Stamp, Transfer, Versions};
 use futures_util::{StreamExt, future::join_all, stream};
-use node::observe::{Effect, PeerInfo, RecentEvents, SlotLife};
+use node::observe::{Effect, RecentEvents};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::model::{Event, EventQuery};
@@ -165,66 +165,7 @@ pub(super) async fn watch(api: Api) {
     }
 }
 
-/// A node takes with it the events that it has yet to pass on, which are many if this thread of it hung.
-pub(super) async fn supply_lost_ends(api: Api) {
-    let mut checked = Vec::new();
-    loop {
-        sleep(DEAD_NODE_TIMEOUT).await;
-        let view = api.glance().await;
-        let Some(view) = view.filter(|it| it.status.leader == Some(api.me()) && it.status.settled)
-        else {
-            continue;
-        };
-        let tenures = Vec::from_iter(view.map.in_service().map(|it| (it, view.map.tenure(it))));
-        if tenures != checked
-            && view.map.duty.speaks()
-            && api.write_lost_ends(&view.map).await.is_some()
-        {
-            checked = tenures;
-        }
-    }
-}
-
 impl Api {
-    /// Writes the end of each session that its owner does not have. None unless every node has answered.
-    async fn write_lost_ends(&self, map: &Map) -> Option<()> {
-        let catch_up = async || {
-            let poll = self.catch_up_within(map, DEAD_NODE_TIMEOUT).await.ok()?;
-            poll.silent.is_empty().then_some(())
-        };
-        catch_up().await?;
-        let (mut gone, asked_at) = (lock(&self.events).log.open_sessions_since(), now());
-        let poll = (self.ask_all::<(Vec<PeerInfo>, _)>(map, Question::PeersOfSlots)).await;
-        poll.lacking(map).is_empty().then_some(())?;
-        let peers = poll.answers.into_iter().flat_map(|(_, (peers, _))| peers);
-        let living =
-            BTreeSet::from_iter(peers.filter(|it| it.session.is_some()).map(|it| it.address));
-        gone.retain(|&(peer, life), _| {
-            !living.contains(&peer) && SlotLife::of(peer, map) == Some(life)
-        });
-        if gone.is_empty() {
-            return Some(());
-        }
-        // The owner of one that has only just ended tells of that itself.
-        sleep(DEAD_NODE_TIMEOUT).await;
-        catch_up().await?;
-        let view = self.view().await.ok()?;
-        (view.status.leader == Some(self.me()) && view.map.version == map.version).then_some(())?;
-        let log = &mut lock(&self.events).log;
-        let open = log.open_sessions_since();
-        for (session, _) in gone
-            .into_iter()
-            .filter(|(it, since)| open.get(it) == Some(since))
-        {
-            let reason = "the time and the reason were lost with a node";
-            let text = format!("session ended: {reason}");
-            let (_, event, _) = self.event(asked_at, Some(session.0), text, Effect::None);
-            log.write_loss(session, event, reason, asked_at);
-        }
-        log.trim();
-        Some(())
-    }
-
     fn me(&self) -> NodeId {
         NodeId::of(&self.handle.name)
     }

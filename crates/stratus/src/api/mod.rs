@@ -106,7 +106,6 @@ pub(crate) async fn serve(
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
-    tokio::spawn(events::supply_lost_ends(api.clone()));
     tokio::spawn(events::spread(api.clone()));
     tokio::spawn(peers::lags::learn_on_return(api.clone()));
     tokio::spawn(configuration::roll_back_when_due(api.clone()));

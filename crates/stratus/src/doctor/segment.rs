@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use anyhow::Context;
-use libc::{BPF_ABS, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+use libc::{BPF_ABS, BPF_B, BPF_H, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockFilter, Socket, Type};
 use wire::{Frame, Heard, Mac, Tester};
@@ -204,14 +204,22 @@ impl Segment {
 }
 
 /// Keeps out TCP, and bundles that have frames in them, so that a busy node's traffic is not copied.
-fn all_but_sessions() -> [SockFilter; 12] {
+/// Like the workers' filter, it also drops the frames of other VLANs, whose tags the kernel has stripped.
+fn all_but_sessions() -> [SockFilter; 17] {
     let load = |size: u32, at| SockFilter::new((BPF_LD | BPF_ABS | size) as u16, 0, 0, at);
     let skip = |value: i32, if_so, if_not| {
         SockFilter::new((BPF_JMP | BPF_JEQ) as u16, if_so, if_not, value as u32)
     };
     let take = |bytes| SockFilter::new(BPF_RET as u16, 0, 0, bytes);
     let (ether_type_at, body_at) = (12, 14);
+    let load_fact = |fact: i32| load(BPF_W, (libc::SKF_AD_OFF + fact) as u32);
     [
+        load_fact(libc::SKF_AD_VLAN_TAG_PRESENT),
+        skip(0, 3, 0),
+        load_fact(libc::SKF_AD_VLAN_TAG),
+        // VLAN 0 only carries a priority.
+        SockFilter::new((BPF_JMP | BPF_JSET) as u16, 0, 1, 0xfff),
+        take(0),
         load(BPF_H, ether_type_at),
         skip(libc::ETH_P_IP, 0, 2),
         load(BPF_B, body_at + 9),

@@ -390,14 +390,6 @@ impl EventLog {
         open.map(|(&session, _)| session)
     }
 
-    /// The same, each with the stamp of its last beginning or move.
-    pub fn open_sessions_since(&self) -> BTreeMap<(IpAddr, SlotLife), Stamp> {
-        BTreeMap::from_iter(
-            self.open_sessions()
-                .map(|it| (it, self.last_states.0[&it].stamp)),
-        )
-    }
-
     /// Those that began in another life of their slot, each with why it ended.
     pub fn lost_sessions(
         &self,
