@@ -15,6 +15,6 @@ The 3% more were the second entries of [bug 1589](bug-1589-graceful-restart-coun
 
 **The cost.** A flood may add 256 KiB more before it is stopped.
 
-**What is left.** That feed still pays if the node passes fifteen sixteenths, or if it grows itself at that moment.
+**What is left.** That feed still pays if the node passes fifteen sixteenths, or if any peer grows while it is past seven eighths ([bug 1691](bug-1691-idle-feed-pays-for-a-newcomer.md)).
 
 **A wrong guess.** That stale routes and their copies are both held until End-of-RIB. The memory came back before any was sent.

@@ -5,6 +5,8 @@ Five BGP-LS feeds load in turn until route memory is 82% full, and rest for 40 s
 later, and sends its table unchanged. The last feed gets Cease "out of resources", as its routes "went on growing", and is held down
 for 300 s. FAMILY=ipv4 uses unicast, and GOALS says how full each feed leaves the memory.
 
+With NEWCOMER=1 another peer then adds 500 links.
+
 Promises: G22, G24, H3.
 
 CONTROL=1: the table is sent again on the same session.
@@ -22,6 +24,7 @@ from speakers import V4, run_lab, say, settle
 FAMILY = V4 if os.environ.get("FAMILY") == "ipv4" else LINK_STATE
 GOALS = [int(it) for it in os.environ.get("GOALS", "45,62,72,78,82").split(",")]
 FEEDS = [f"198.19.8.{n + 1}" for n in range(len(GOALS))]
+NEWCOMER = "198.19.8.99"
 
 
 def dial(address):
@@ -59,10 +62,15 @@ def check(lab):
     feeds[0].send(tables[0])
     feeds[0].end_of_rib(FAMILY)
     time.sleep(6)
+    if os.environ.get("NEWCOMER"):
+        assert not any(it.ended for it in feeds)
+        newcomer, part = dial(NEWCOMER)
+        newcomer.send(part(sent, 1))
+        time.sleep(3)
     print(rest(lab), *lab.log("held down"), sep="\n")
     return [f"{it.address} was closed: {it.ended}" for it in feeds if it.ended]
 
 
-REST = '[policy.none]\ndefault = "reject"\n' + "".join(f'[[peer]]\naddress = "{it}"\ngroup = "clients"\n' for it in FEEDS)
+REST = '[policy.none]\ndefault = "reject"\n' + "".join(f'[[peer]]\naddress = "{it}"\ngroup = "clients"\n' for it in (*FEEDS, NEWCOMER))
 TEXT = config('families = ["ipv4", "bgp-ls"]\ngraceful_restart = true\nexport = "none"', rest=SMALL + REST)
 run_lab(check, TEXT.replace("hold_time = 9", "hold_time = 90"), seconds=240)
