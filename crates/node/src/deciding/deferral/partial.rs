@@ -83,7 +83,7 @@ impl Sources<'_> {
         });
         let has_time =
             |it: &&Outage| is_within(self.longest_idle(), it.longest_wait(), Table::Paused);
-        !outages.is_vote_due && !waiting.is_empty() && over.iter().all(has_time)
+        !self.view.map.restart.is_vote_due && !waiting.is_empty() && over.iter().all(has_time)
     }
 
     /// Call it at each tick of a restart. A table counts as paused only `QUIET_TIME` after it has last grown.

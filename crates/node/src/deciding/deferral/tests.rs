@@ -539,3 +539,35 @@ fn a_restarting_peer_waits_for_a_vote_on_each_table_that_has_ended_but_not_for_a
         assert_eq!(node.view.map.restart.number, number);
     }
 }
+
+/// Bug 1681.
+#[test]
+fn a_node_that_has_missed_the_first_vote_has_the_others_vote_again() {
+    let growing = IpAddr::from([10, 0, 0, 9]);
+    let [mut old, mut new] = [(); 2].map(|()| {
+        let mut node = Node::new();
+        (node.deferral.known).follow(&BTreeSet::new(), &[growing, PEER].into());
+        for peer in [growing, PEER, CLIENT] {
+            node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
+        }
+        node.connect(growing, None);
+        node.is_restarting_after(1);
+        node.connect(PEER, Some(Table::Whole));
+        node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+        assert!(!node.withholds_after(22, CLIENT));
+        node
+    });
+    let outages = new.deferral.outages.all.clone();
+    new.deferral.outages.clear();
+    new.deferral.outages.merge(outages);
+    let decided = (&new.decider, &new.table);
+    let Some(Request::Restart(report)) = new.deferral.tick(&new.view, decided, new.now + SECOND)
+    else {
+        panic!("a report is due");
+    };
+    assert!(report == RestartReport::new(&new.view.map, RestartFinding::VoteIsDue));
+    let number = old.view.map.restart.number;
+    report.apply(Arc::make_mut(&mut old.view.map));
+    assert!(old.withholds_after(2, growing));
+    assert_eq!(old.view.map.restart.number, number + 1);
+}
