@@ -6,9 +6,9 @@
 
 **The cause.** A restarting peer does not wait long for a source that sends no End-of-RIB (bug 1347), but the votes do. So it was let go without a vote, as soon as the other's End-of-RIB was parsed.
 
-**The fix.** No peer goes before a vote has covered every table that has ended. A vote that such a peer needs waits for no source.
-If that is the second vote, the partial restart ends, and the other peers wait on in the next, as they do when two outages share one.
+**The attempt.** In [the patch](../../experiments/vote-for-restarting-peers.patch), no peer goes before a vote has covered every table that has ended, and a vote that such a peer needs waits for no source. The case passed with it.
+It caused [bug 1681](bug-1681-rejoined-node-holds-a-restarting-client.md), which the patch also fixes, and [bug 1682](bug-1682-early-vote-drops-a-restarting-sources-routes.md), which loses routes for longer than this one's second or two. So it was undone.
 
-**The test.** `a_restarting_peer_waits_for_a_vote_on_each_table_that_has_ended_but_not_for_a_growing_one`, and the case `restarting_client_outruns_a_table_beside_another_source`.
+**Wrong guess.** That the first vote can be spent early. A restart has only one, and a later restarting peer needs it. An early vote must be repeatable, and leave the stage as it is.
 
-**The cost.** Such a peer waits for one or two votes more.
+**The test.** The case `restarting_client_outruns_a_table_beside_another_source`, which is expected to fail.

@@ -6,9 +6,8 @@
 
 **The cause.** Each node found for itself whether a vote was due. That one had missed the first vote, and so was alone in wanting the second.
 
-**The fix.** A node that needs a vote says so in the log, and only then do the nodes stop waiting for sources, all of them.
-To tell a joiner what the first vote covered would have left other ways for the nodes to differ.
+**The fix.** The fix of bug 1580 was undone. Before that, calling the vote through the log made the case pass, and is part of that bug's patch.
 
-**The test.** `a_node_that_has_missed_the_first_vote_has_the_others_vote_again`, and the case `rejoined_node_holds_a_restarting_client`.
+**The test.** The case `rejoined_node_holds_a_restarting_client`.
 
-**The cost.** A new field in the map.
+**The cost.** Bug 1580 is open.

@@ -23,8 +23,6 @@ pub struct Restart {
     pub is_partial: bool,
     /// How far it has come.
     pub stage: RestartStage,
-    /// The vote of this stage awaits no source, as a restarting peer needs it.
-    pub is_vote_due: bool,
     /// While it lasts: the nodes that are ready for the next stage, each with the map under which it found so.
     pub(crate) ready: Option<BTreeMap<NodeId, MapVersion>>,
 }

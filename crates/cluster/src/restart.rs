@@ -37,8 +37,6 @@ pub enum RestartFinding {
     Ready(NodeId),
     /// The nodes have not all become ready, although no input is awaited any more.
     Timeout,
-    /// In a partial restart, a restarting peer has waited long enough, but for a vote.
-    VoteIsDue,
 }
 
 impl RestartReport {
@@ -82,7 +80,6 @@ impl RestartReport {
             }
             RestartFinding::Ready(node) => self.count_ready(node, map),
             RestartFinding::Timeout => restart.end(),
-            RestartFinding::VoteIsDue => restart.is_vote_due |= self.stage == restart.stage,
         }
     }
 
@@ -104,7 +101,7 @@ impl RestartReport {
         if !are_all_ready {
             map.restart.ready = Some(ready);
         } else if let Some(next) = next {
-            (map.restart.stage, map.restart.is_vote_due) = (next, false);
+            map.restart.stage = next;
             map.restart.ready = Some(Default::default());
         }
     }

@@ -342,9 +342,6 @@ impl Deferral {
             .is_some_and(|it| now >= it + DECIDING_TIME)
         {
             Some(RestartFinding::Timeout)
-        } else if restart.is_partial && self.outages.is_vote_due && !restart.is_vote_due {
-            // The others may not need it, as each node knows only what its own first vote covered.
-            Some(RestartFinding::VoteIsDue)
         } else {
             (wait.stage == Stage::Committing(0)).then_some(RestartFinding::Ready(view.me))
         }

@@ -29,8 +29,6 @@ pub(crate) struct Outages {
     excused: BTreeSet<IpAddr>,
     /// The sources whose whole tables this node's first vote in the partial restart covers.
     pub(super) voted_on: BTreeSet<IpAddr>,
-    /// A restarting peer has waited long enough, but for a vote on some table that has ended.
-    pub(super) is_vote_due: bool,
     has_changed: bool,
     /// That of any peer, and the version of the configuration that it is from.
     longest_hold_time: Option<(Duration, u64)>,
@@ -141,10 +139,6 @@ impl Outages {
 
     pub(super) fn longest_wait(&self) -> Duration {
         (self.with_returns().map(Outage::longest_wait).max()).unwrap_or_default()
-    }
-
-    pub(super) fn is_excused(&self, peer: IpAddr) -> bool {
-        self.excused.contains(&peer)
     }
 
     /// Lets these peers have End-of-RIB before their outage is over. Each counts as idle for `idle` at most.

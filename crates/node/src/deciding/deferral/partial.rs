@@ -76,14 +76,13 @@ impl Sources<'_> {
     }
 
     /// All outages share one partial restart. One that is over waits for the others only as long as P3 allows.
-    /// Nor does a vote wait that a restarting peer needs. Peers whose sources are still missing then wait for a later one.
     pub(super) fn are_awaited(self, outages: &Outages, needed: Table) -> bool {
         let (waiting, over): (Vec<&Outage>, Vec<_>) = (outages.with_returns()).partition(|it| {
             self.is_awaited(self.least_idle(it, needed), it.longest_wait(), needed)
         });
         let has_time =
             |it: &&Outage| is_within(self.longest_idle(), it.longest_wait(), Table::Paused);
-        !self.view.map.restart.is_vote_due && !waiting.is_empty() && over.iter().all(has_time)
+        !waiting.is_empty() && over.iter().all(has_time)
     }
 
     /// Call it at each tick of a restart. A table counts as paused only `QUIET_TIME` after it has last grown.
@@ -130,13 +129,13 @@ impl Sources<'_> {
     pub(super) fn excuse(self, outages: &mut Outages) {
         let has_voted = self.view.map.restart.stage == RestartStage::AwaitingRestartingPeers;
         let (mut due, mut waiting) = (BTreeSet::new(), BTreeSet::new());
-        let mut undecided = BTreeSet::new();
         for outage in outages.with_returns() {
             let idle = self.least_idle(outage, Table::Paused);
             // A table that has ended since may not have been decided on. The second vote covers it.
-            let are_tables_decided = outage.sources.iter().all(|it| {
-                self.table(*it) != Some(Table::Whole) || has_voted && outages.voted_on.contains(it)
-            });
+            let is_decided = has_voted
+                && (outage.sources.iter()).all(|it| {
+                    self.table(*it) != Some(Table::Whole) || outages.voted_on.contains(it)
+                });
             let will_end = outage.sources.iter().any(|&it| {
                 self.may_be_sending(it)
                     && (self.report(it)).is_none_or(|slot| slot.unfinished.contains_key(&it))
@@ -151,19 +150,12 @@ impl Sources<'_> {
                             && !is_within(self.longest_idle(), waited, Table::Paused)
                     }
                     false => {
-                        has_voted
-                            && are_tables_decided
-                            && (is_restarting || self.table(peer) == Some(Table::Paused))
+                        is_decided && (is_restarting || self.table(peer) == Some(Table::Paused))
                     }
                 };
-                undecided.extend((is_due && !are_tables_decided).then_some(peer));
                 if is_due { &mut due } else { &mut waiting }.insert(peer);
             }
         }
-        outages.is_vote_due = undecided
-            .difference(&waiting)
-            .any(|&it| !outages.is_excused(it));
-        waiting.extend(undecided);
         // The others wait for the table that it may now send.
         outages.excuse(&due - &waiting, super::first_limit(self.longest_idle()));
     }
