@@ -2,15 +2,17 @@
 
 use super::*;
 
+/// Whether a route map counts for IPv4 if it follows these two lines.
+fn filters_ipv4(family: &str, between: &str) -> bool {
+    let inside = format!("address-family {family}\n{between}\nneighbor {PEER} route-map M in");
+    let (config, _) = imported(&frr(&inside, "route-map M deny 10"));
+    let import = &config.peer(ip(PEER)).unwrap().group.import;
+    passed(import, "16.0.0.0/24", plain()).is_none()
+}
+
 /// Bug 1610.
 #[test]
 fn a_statement_of_the_router_ends_a_family() {
-    let filters_ipv4 = |family, between| {
-        let inside = format!("address-family {family}\n{between}\nneighbor {PEER} route-map M in");
-        let (config, _) = imported(&frr(&inside, "route-map M deny 10"));
-        let import = &config.peer(ip(PEER)).unwrap().group.import;
-        passed(import, "16.0.0.0/24", plain()).is_none()
-    };
     for family in ["ipv6 unicast", "ipv4 multicast"] {
         for between in [
             "neighbor 10.0.0.2 description b",
@@ -74,4 +76,22 @@ fn a_default_that_changes_after_a_neighbor_bars_the_file() {
     exact(&frr("bgp default ipv4-unicast", ""), PEER);
     let early = frr(active, "").replacen(" neighbor", &format!("{off}\n neighbor"), 1);
     assert!(!is_refused(&format!("frr defaults datacenter\n{early}")));
+}
+
+/// Bug 1675. Each row is what FRR 8.4 does.
+#[test]
+fn an_ipv4_prefix_ends_an_ipv6_family() {
+    for (family, between, ends) in [
+        ("ipv6 unicast", "network 16.0.0.0/8", true),
+        ("ipv6 unicast", "network 16.0.0.0 mask 255.0.0.0", true),
+        ("ipv6 unicast", "aggregate-address 16.0.0.0/8", true),
+        ("ipv6 unicast", "redistribute ospf", false),
+        ("ipv4 vpn", "network 16.0.0.0/8", false),
+        ("ipv4 vpn", "network 16.0.0.0/8 rd 1:1 label 16", false),
+        ("ipv4 labeled-unicast", "network 16.0.0.0/8", false),
+        ("ipv6 unicast", "network 2a00::/32", false),
+        ("ipv6 unicast", "redistribute connected", false),
+    ] {
+        assert_eq!(filters_ipv4(family, between), ends, "{family}: {between}");
+    }
 }

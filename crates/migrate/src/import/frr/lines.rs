@@ -132,7 +132,7 @@ pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorte
         if matches!(section, Section::Unrelated) && !is_indented && text != "exit" {
             section = Section::Other;
         }
-        if matches!(section, Section::Bgp(_)) && ends_a_family(&line.words) {
+        if matches!(section, Section::Bgp(family) if ends_a_family(&line.words, family)) {
             section = Section::Bgp(Some(Family::Ipv4));
         }
         if sorted.add_to_list(&line, draft).is_some() {
@@ -178,9 +178,11 @@ fn is_foreign(words: &[&str]) -> bool {
     )
 }
 
-/// Whether only `router bgp` itself has this statement. FRR then goes back there, where filters are those of IPv4.
-fn ends_a_family(words: &[&str]) -> bool {
+/// Whether `router bgp` has this statement, and the family has not. FRR then goes back there, where filters are those of IPv4.
+fn ends_a_family(words: &[&str], family: Option<Family>) -> bool {
+    let is_ipv6 = family.is_some_and(|it| matches!(it.numbers(), [0, 2, _]));
     match words.strip_prefix(&["no"]).unwrap_or(words) {
+        ["network" | "aggregate-address", prefix, ..] => is_ipv6 && !prefix.contains(':'),
         ["neighbor", _, "peer-group"] => true,
         ["neighbor", _, "capability", kind, ..] => *kind != "orf",
         ["neighbor", _, setting, ..] => OF_THE_SESSION.contains(setting),
