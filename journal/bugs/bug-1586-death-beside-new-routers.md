@@ -13,7 +13,7 @@ The case passed, but the attempt caused [bug 1680](bug-1680-half-deciding-shard-
 **A wrong guess** was to hold the whole shard. The writer reads no topology until every shard has flushed its BGP-LS routes, so each would have waited 12 s for the other.
 To count a held shard as flushed would have priced routes by a partial topology. Both were dropped by reading.
 
-**What a fix needs.** Every user of `Shards::is_deciding` must allow for a shard of which only one family decides, and the simulator must reach that state. It has no IGP.
+**What a fix needs.** Every user of `Shards::is_deciding` must allow for a shard of which only one family decides, and the simulator must reach that state. It has no BGP-LS.
 Or else a shard that is taken over is read under the configuration by which it was last decided.
 
 **The test.** `death_beside_new_routers_sends_the_far_exit.py` is expected to fail.
