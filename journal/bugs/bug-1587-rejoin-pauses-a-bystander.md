@@ -6,11 +6,11 @@
 
 **The cause.** The pause of growth applied to any peer whose last 512 changes were new routes, however long ago. It then allowed two segments a second, which is 580 packed routes, but only 21 with attributes of their own.
 
-**The fix.** Old values grow by routes, and not by bytes. So a peer is paused only while it is over 4,096 routes ahead of 512 a second (`Backlog::grows_fast`). That also ends the pause of a peer whose table is over.
+**The fix.** Old values grow by routes, and not by bytes. So a peer is paused only once it has got over 4,096 routes ahead of 512 a second during the pause (`Backlog::follow_pause`). The first form of this caused [bug 1692](bug-1692-paused-growers-pass-the-budget.md).
 In the case the worst of 17 bursts then took 9.9 s.
 
-**The test.** `a_pause_of_growth_spares_small_bursts_and_a_peer_whose_table_is_over`, and `rejoin_beside_slow_clients_pauses_a_bystander.py`.
+**The test.** `a_pause_of_growth_spares_small_bursts_and_holds_a_table_until_it_ends`, and `rejoin_beside_slow_clients_pauses_a_bystander.py`.
 
 **The cost.** Each growing peer adds 4,096 more routes before it is paused.
 
-**Left.** A whole table that arrives during such a pause still gets about 500 routes a second. That is listed with bug 497.
+**Left.** A whole table that arrives during such a pause still gets two segments a second. That is listed with bug 497.

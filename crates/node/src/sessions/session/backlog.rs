@@ -37,9 +37,8 @@ pub(super) struct Backlog {
     trend: isize,
     /// The replaced routes in a row, since the peer last caught up.
     replaced: isize,
-    /// The routes that it has added beyond those of each second, and when those were last taken off.
-    added: f64,
-    added_at: Option<Instant>,
+    /// During a pause of growth: the routes that it has added beyond those of each second, and when those were last taken off.
+    added: Option<(f64, Instant)>,
     /// The bytes and the changes of the latest UPDATEs.
     latest: [usize; 2],
 }
@@ -61,7 +60,9 @@ impl Backlog {
         let others = changes - (sign * growth).max(0);
         let kept = (self.trend.abs() - SETBACK * others).clamp(0, 2 * WITHDRAWALS);
         self.trend = sign * kept + growth;
-        self.added = (self.added + growth.max(0) as f64).min(2.0 * SPARED_ROUTES);
+        if let Some((added, _)) = &mut self.added {
+            *added += growth.max(0) as f64;
+        }
         let gained = changes - growth.abs() - REPLACEMENT_SETBACK * growth.abs();
         self.replaced = (self.replaced + gained).clamp(0, 2 * REPLACEMENTS);
     }
@@ -85,11 +86,14 @@ impl Backlog {
         self.trend >= NEW_ROUTES
     }
 
-    /// Whether a pause of growth applies to it.
-    pub(super) fn grows_fast(&mut self, now: Instant) -> bool {
-        let time = (self.added_at.replace(now)).map_or(Duration::ZERO, |at| now - at);
-        self.added = (self.added - time.as_secs_f64() * NEW_ROUTES as f64).max(0.0);
-        self.is_announcing_a_table() && self.added > SPARED_ROUTES
+    /// Whether it is paused. Once it has added too much, that counts for as long as the cluster `pauses_growth`.
+    pub(super) fn follow_pause(&mut self, pauses_growth: bool, now: Instant) -> bool {
+        let (mut added, at) = self.added.unwrap_or((0.0, now));
+        if added <= SPARED_ROUTES {
+            added = (added - (now - at).as_secs_f64() * NEW_ROUTES as f64).max(0.0);
+        }
+        self.added = pauses_growth.then_some((added, now));
+        pauses_growth && added > SPARED_ROUTES && self.is_announcing_a_table()
     }
 
     /// Whether the peer is announcing, withdrawing or replacing a table.
@@ -166,20 +170,22 @@ mod tests {
         }
     }
 
-    /// Bug 1587.
+    /// Bugs 1587 and 1692.
     #[test]
-    fn a_pause_of_growth_spares_small_bursts_and_a_peer_whose_table_is_over() {
+    fn a_pause_of_growth_spares_small_bursts_and_holds_a_table_until_it_ends() {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
-        let mut adds = |routes, at_s| {
+        let mut adds = |routes, at_s, pauses_growth| {
             let now = start + Duration::from_secs(at_s);
-            backlog.grows_fast(now);
+            backlog.follow_pause(pauses_growth, now);
             backlog.note_update(routes, routes);
-            backlog.grows_fast(now)
+            backlog.follow_pause(pauses_growth, now)
         };
-        assert!((0..100).all(|burst| !adds(1500, 3 * burst)));
-        assert!(adds(1_000_000, 300));
-        assert!((301..400).all(|second| adds(580, second)));
-        assert!(!adds(1, 410));
+        assert!(!adds(1_000_000, 0, false));
+        assert!((1..100).all(|burst| !adds(1500, 3 * burst, true)));
+        assert!(adds(5000, 300, true));
+        assert!((301..400).all(|second| adds(100, second, true)));
+        assert!(!adds(100, 400, false));
+        assert!(!adds(100, 401, true));
     }
 
     #[test]
