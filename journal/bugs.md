@@ -903,21 +903,21 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1448 | [imported lists lacked the old routers' faults](bugs/bug-1448-imported-lists-lack-the-routers-faults.md) | mended |
 | 1449 | [Junos's `walkup` vanished](bugs/bug-1449-imported-junos-walkup-is-dropped.md) | mended |
 | 1450 | [a hand-over from 0.2.0 ignored the second path](bugs/bug-1450-hand-over-from-0-2-0-ignores-the-second-path.md) | mended |
-| 1451 | [going back to 0.2.0 revives old facts](bugs/bug-1451-going-back-to-0-2-0-revives-old-facts.md) | **open** |
+| 1451 | [going back to 0.2.0 revives old facts](bugs/bug-1451-going-back-to-0-2-0-revives-old-facts.md) | mended |
 | 1452 | [a rollback to other zones closed idle feeds](bugs/bug-1452-rollback-to-zones-closes-idle-feeds.md) | mended |
 | 1453 | [a rollback brought back old second addresses](bugs/bug-1453-rollback-brings-old-second-addresses.md) | mended |
 | 1454 | [a bench's disk brought its ROAs](bugs/bug-1454-bench-disk-brings-its-roas.md) | mended |
 | 1455 | [a failed `apply` was in force on nearly full disks](bugs/bug-1455-failed-apply-is-in-force-on-nearly-full-disks.md) | mended |
 | 1456 | [a hung node loses events silently](bugs/bug-1456-hung-node-loses-events-silently.md) | **open** |
-| 1457 | [a takeover applies a new `tcp_mss`](bugs/bug-1457-takeover-applies-a-new-tcp-mss.md) | **open** |
+| 1457 | [a takeover applies a new `tcp_mss`](bugs/bug-1457-takeover-applies-a-new-tcp-mss.md) | mended |
 | 1458 | [the preview missed a like path](bugs/bug-1458-preview-misses-a-like-path.md) | mended |
 | 1459 | [a broken password showed its tail](bugs/bug-1459-broken-password-shows-its-tail.md) | mended |
 | 1460 | [names reached the terminal raw](bugs/bug-1460-names-reach-the-terminal-raw.md) | mended |
 | 1461 | [a cut of the segment with peers on both sides ended one side's sessions](bugs/bug-1461-trunk-cut-with-peers-on-both-sides.md) | **open** |
-| 1462 | [a restore believes an outdated file](bugs/bug-1462-restore-believes-an-outdated-file.md) | **open** |
+| 1462 | [a restore believes an outdated file](bugs/bug-1462-restore-believes-an-outdated-file.md) | mended |
 | 1470 | [the wait for ROAs holds other changes back](bugs/bug-1470-roas-hold-other-changes-back.md) | **open** |
 | 1490 | [0 switched an option of BIRD on](bugs/bug-1490-imported-zero-switches-an-option-on.md) | mended |
-| 1491 | [`compare` is blind to an EVPN gateway](bugs/bug-1491-compare-is-blind-to-an-evpn-gateway.md) | **open** |
+| 1491 | [`compare` is blind to an EVPN gateway](bugs/bug-1491-compare-is-blind-to-an-evpn-gateway.md) | mended |
 | 1492 | [`compare` was blind to routes that Stratus refuses](bugs/bug-1492-compare-is-blind-to-routes-that-stratus-refuses.md) | mended |
 | 1493 | [`compare` blamed policy for a client's memberships](bugs/bug-1493-compare-blames-policy-for-a-clients-memberships.md) | mended |
 | 1494 | [BIRD's second VPN table joined the first](bugs/bug-1494-imported-second-vpn-table-joins-the-first.md) | mended |
@@ -938,7 +938,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1512 | [a burst of 200 waited for a slow table, although one of 600 did not](bugs/bug-1512-smaller-burst-waits.md) | mended |
 | 1513 | [a source that was shut down keeps its routes](bugs/bug-1513-shut-down-source-keeps-its-routes.md) | **open** |
 | 1514 | [a burst from before a session took half of its ranges](bugs/bug-1514-old-burst-takes-ranges.md) | mended |
-| 1515 | [a failover loses the deadline of BFD that was up](bugs/bug-1515-failover-loses-the-bfd-deadline.md) | **open** |
+| 1515 | [a failover loses the deadline of BFD that was up](bugs/bug-1515-failover-loses-the-bfd-deadline.md) | mended |
 | 1520 | [a version with a suffix opened eBGP](bugs/bug-1520-imported-git-version-opens-ebgp.md) | mended |
 | 1521 | [`compare` hid VPN routes that a client had asked for](bugs/bug-1521-compare-hides-vpn-routes-that-a-client-asked-for.md) | mended |
 | 1522 | [a rollback in a cut kept mistyped second addresses](bugs/bug-1522-rollback-in-a-cut-keeps-mistyped-second-addresses.md) | mended |
@@ -956,5 +956,52 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1541 | [a drained node that alone passes TCP is no last resort](bugs/bug-1541-drained-node-alone-passes-tcp.md) | **open** |
 | 1542 | [under `routed`, a drained node whose rack alone reaches the spine is no last resort](bugs/bug-1542-drained-rack-is-the-only-way.md) | **open** |
 | 1550 | [a replaced passive peer was dialled late](bugs/bug-1550-replaced-passive-peer-is-dialled-late.md) | mended |
+| 1560 | [four closings for memory left a range open](bugs/bug-1560-range-stays-open.md) | mended |
+| 1561 | [the transit with the best paths was closed for growth when it reconnected with the same table](bugs/bug-1561-best-transit-is-closed-on-return.md) | mended |
+| 1562 | [in `routed` mode, a node's death stopped the remedy for a small MTU](bugs/bug-1562-nudges-hide-a-small-mtu.md) | mended |
+| 1563 | [a leak that has ended keeps a fifth of route memory, and an honest transit is closed for it](bugs/bug-1563-ended-leak-keeps-its-memory.md) | **open** |
+| 1564 | [the manual promised 3,000 sessions with 1,024 MiB, and three nodes admit fewer](bugs/bug-1564-session-limit-rounded-up.md) | mended |
+| 1580 | [a restarting client outran a table beside another source](bugs/bug-1580-restarting-client-outruns-a-table.md) | **open** |
+| 1581 | [a cache of RTR version 0 made routes flap](bugs/bug-1581-version-0-cache-flaps-routes.md) | mended |
+| 1582 | [a VPN route that flapped joined another VPN's position](bugs/bug-1582-flapped-vpn-route.md) | **open** |
+| 1583 | [an old AdminDown excused a dead router](bugs/bug-1583-old-admin-down-excuses-a-dead-router.md) | mended |
+| 1584 | [one feed's graceful restart closed another, which was idle](bugs/bug-1584-restart-closes-an-idle-feed.md) | mended |
+| 1585 | [late ROAs let routes go before they were validated](bugs/bug-1585-late-roas-release-routes-before-validation.md) | mended |
+| 1586 | [a death beside new `routers` sent the far exit](bugs/bug-1586-death-beside-new-routers.md) | **open** |
+| 1587 | [a node's return paused a peer that added few routes](bugs/bug-1587-rejoin-pauses-a-bystander.md) | mended |
+| 1588 | [one node's old list of producers withdrew an area](bugs/bug-1588-old-list-of-producers-withdraws-an-area.md) | mended |
+| 1589 | [a feed that restarted gracefully with the same table was closed for growth](bugs/bug-1589-graceful-restart-counts-as-growth.md) | mended |
+| 1600 | [a repeated recovery forgot the sources](bugs/bug-1600-repeated-recovery-forgets-the-sources.md) | mended |
+| 1601 | [`compare` hid a route that had lost its target](bugs/bug-1601-compare-hides-a-route-that-lost-its-target.md) | mended |
+| 1602 | [`compare --mrt` was silent on VPN routes](bugs/bug-1602-compare-with-a-dump-is-silent-on-vpn-routes.md) | mended |
+| 1603 | [a rollback brought back a deleted pin](bugs/bug-1603-rollback-brings-a-deleted-pin.md) | mended |
+| 1604 | [`config confirm` asked for room that it does not need](bugs/bug-1604-confirm-refused-for-room.md) | mended |
+| 1605 | [a neighbor in two spellings lost its filter](bugs/bug-1605-neighbor-in-two-spellings.md) | mended |
+| 1606 | [a computed AS made an eBGP peer internal](bugs/bug-1606-computed-as-makes-a-peer-internal.md) | mended |
+| 1607 | [a description passed for a second id](bugs/bug-1607-description-passes-for-a-second-id.md) | mended |
+| 1608 | [a refused addition advised a removal](bugs/bug-1608-drained-survivor-cannot-grow.md) | mended |
+| 1609 | [names reached the terminal raw in listings](bugs/bug-1609-names-reach-the-terminal-in-listings.md) | mended |
+| 1610 | [an imported filter landed in another family](bugs/bug-1610-filter-lands-in-another-family.md) | mended |
+| 1611 | [an abbreviation dropped a filter](bugs/bug-1611-abbreviation-drops-a-filter.md) | mended |
+| 1612 | [a late default took IPv4 from earlier neighbors](bugs/bug-1612-late-default-takes-ipv4-away.md) | mended |
+| 1613 | [a loss of power forgot that a drain was forced](bugs/bug-1613-power-loss-forgets-a-forced-drain.md) | mended |
+| 1630 | [`compare --mrt` used an earlier dump if the last was empty](bugs/bug-1630-compare-uses-an-earlier-dump.md) | mended |
+| 1631 | [a restore took a second address that had been given up](bugs/bug-1631-restore-takes-a-second-address-that-was-given-up.md) | mended |
+| 1650 | [a bare `router bgp` was left out as a VRF](bugs/bug-1650-bare-router-bgp-is-left-out.md) | mended |
+| 1651 | [unnumbered entries of a list changed their order](bugs/bug-1651-unnumbered-entries-change-order.md) | mended |
+| 1652 | [a rollback deleted second addresses that were in use](bugs/bug-1652-rollback-deletes-second-addresses.md) | mended |
+| 1660 | [a graceful restart still counts as growth if each attribute set's routes come far apart](bugs/bug-1660-scattered-restart-counts-as-growth.md) | **open** |
+| 1670 | [an announcement in another VLAN kept the cluster down](bugs/bug-1670-other-vlan-keeps-the-cluster-down.md) | mended |
+| 1671 | [a waiting node blamed its own cluster](bugs/bug-1671-waiting-node-blames-its-own-cluster.md) | mended |
+| 1672 | [images form a cluster before their port is up](bugs/bug-1672-images-form-before-their-port-is-up.md) | **open** |
+| 1673 | [a restore dropped a second address that was added later](bugs/bug-1673-restore-drops-a-later-second-address.md) | mended |
+| 1674 | [a node that came back had its sessions' ends told twice](bugs/bug-1674-returned-node-has-ends-told-twice.md) | mended |
+| 1675 | [an IPv4 `network` did not end an IPv6 family](bugs/bug-1675-ipv4-network-keeps-the-ipv6-family.md) | mended |
+| 1680 | [a shard that decided only BGP-LS hung all survivors](bugs/bug-1680-half-deciding-shard-hangs-the-survivors.md) | mended |
+| 1681 | [a rejoined node held a restarting client](bugs/bug-1681-rejoined-node-holds-a-restarting-client.md) | mended |
+| 1682 | [an early vote dropped a restarting source's routes](bugs/bug-1682-early-vote-drops-a-restarting-sources-routes.md) | mended |
+| 1690 | [beside a stalled client, a route that moved back to its PE had a gap](bugs/bug-1690-stalled-client-parts-a-moved-route.md) | mended |
+| 1691 | [past seven eighths, an idle feed pays for a newcomer's few routes](bugs/bug-1691-idle-feed-pays-for-a-newcomer.md) | **open** |
+| 1692 | [paused peers still took a node past its budget](bugs/bug-1692-paused-growers-pass-the-budget.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.
