@@ -5,7 +5,7 @@ Five BGP-LS feeds load in turn until route memory is 82% full, and rest for 40 s
 later, and sends its table unchanged. The last feed gets Cease "out of resources", as its routes "went on growing", and is held down
 for 300 s. FAMILY=ipv4 uses unicast, and GOALS says how full each feed leaves the memory.
 
-With NEWCOMER=1 another peer then adds 500 links.
+With NEWCOMER=N another peer then adds N times 500 links.
 
 Promises: G22, G24, H3.
 
@@ -65,7 +65,7 @@ def check(lab):
     if os.environ.get("NEWCOMER"):
         assert not any(it.ended for it in feeds)
         newcomer, part = dial(NEWCOMER)
-        newcomer.send(part(sent, 1))
+        newcomer.send(part(sent, int(os.environ["NEWCOMER"])))
         time.sleep(3)
     print(rest(lab), *lab.log("held down"), sep="\n")
     return [f"{it.address} was closed: {it.ended}" for it in feeds if it.ended]
