@@ -383,3 +383,13 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | Two forecasts of a new zone | They expected a refusal for a third zone, which fits since bug 419's fix, and now ask that of a second. | Accepted |
 | `routes_that_return_from_other_origins_keep_their_positions` | It asserted the forgetting of bug 903. | Accepted |
 | `hung_thread_is_noticed_late.py` | It no longer passes when the manual's row changes. | Accepted |
+
+## With protocol 18
+
+| test | change | second reader |
+| --- | --- | --- |
+| `a_source_is_awaited_while_it_takes_connections_…` | It asserted the 180 s of bug 1513, and now asserts 79. | Accepted |
+| `a_restore_refuses_a_file_from_before_a_node_moved` | One row asserted bug 1462. | Accepted, as stricter |
+| `a_pause_of_growth_leaves_a_table_a_trickle_…` | Its peer grows during the pause, not before it (bug 1587). | Accepted |
+| The case of bug 1024 | The peer's total has our default membership, since bug 1422. It still fails on 0.2.0. | Accepted |
+| `returned_routes_are_withdrawn.py` | A new form had raised the time limit for all. | As strict, but the old forms have their limit back. |

@@ -11,6 +11,6 @@ In the case the worst of 17 bursts then took 9.9 s.
 
 **The test.** `a_pause_of_growth_spares_small_bursts_and_holds_a_table_until_it_ends`, and `rejoin_beside_slow_clients_pauses_a_bystander.py`.
 
-**The cost.** Each growing peer adds 4,096 more routes before it is paused.
+**The cost.** Each growing peer adds 4,096 more routes before it is paused. Peers that add up to 512 a second are never paused, however many they are, and no test holds the budget against a crowd of those.
 
 **Left.** A whole table that arrives during such a pause still gets two segments a second. That is listed with bug 497.

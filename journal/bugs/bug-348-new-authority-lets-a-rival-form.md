@@ -14,7 +14,7 @@ It makes no link that way, takes no call, and believes no answer. So a thief of 
 **The cost.** A thread that reads the certificate once a second, and a key that is no longer in use in the data folder. Whoever answers at such an address under the old authority learns what a removed node does.
 
 **What is left.** It takes a member that ran while its certificate was replaced, and has kept its disk. Once there is none, no member has anything that the old machine could tell from a stranger's word.
-The case's form `stopped` shows that, and is expected to fail.
+The case's form `stopped` showed that.
 
 No mend is possible within the promises. The old machine trusts only the old authority, and a stranger must hold nobody, so a member needs something that was signed under that. A stopped node cannot see its files go,
 so it must have put that aside while the key was in use. Its data folder is the only place where it may write, and is backed up. A copy of the key there lets any backup join the cluster.

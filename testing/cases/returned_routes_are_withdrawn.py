@@ -20,7 +20,7 @@ from families import CONTROL, LU6, V4, V6, Router, offer, stack
 from shares import rest
 from speakers import both_versions, run_lab, say, settle
 
-ROUTES, RESTARTS = 4000, os.environ.get("RESTARTS") == "1"
+ROUTES, RESTARTS, OTHERS = 4000, os.environ.get("RESTARTS") == "1", os.environ.get("OTHERS") == "1"
 FAMILY, HEAD = (V6, b"\x30") if os.environ.get("FORM") == "unicast" else (LU6, b"\x48" + stack(2))
 
 
@@ -58,7 +58,7 @@ def check(lab):
         lab.fault("restart", node)
         time.sleep(2)
         assert settle(lab)
-    if os.environ.get("OTHERS") == "1":
+    if OTHERS:
         other_routes_come_and_go(lab)
     feed.send(table(feed, 2, 1000 if CONTROL else 10_000))
     time.sleep(4)
@@ -73,4 +73,4 @@ def check(lab):
     return [f"the client was sent {withdrawn} withdrawals of live routes, and lacks {lacking} after 30 s"] * bool(lacking)
 
 
-run_lab(check, both_versions(offer(FAMILY, V4), rest="[memory]\nbudget_mib = 4096\n", hold=90), 5 if RESTARTS else 3, seconds=300)
+run_lab(check, both_versions(offer(FAMILY, *[V4] * OTHERS), rest="[memory]\nbudget_mib = 4096\n", hold=90), 5 if RESTARTS else 3, seconds=300 if OTHERS else 150)

@@ -95,3 +95,20 @@ fn an_ipv4_prefix_ends_an_ipv6_family() {
         assert_eq!(filters_ipv4(family, between), ends, "{family}: {between}");
     }
 }
+
+/// Bug 1701.
+#[test]
+fn a_statement_of_the_unicast_tables_ends_a_vpn_evpn_or_flowspec_family() {
+    for between in [
+        "maximum-paths ibgp 4",
+        "redistribute connected",
+        "aggregate-address 16.0.0.0/8",
+        "table-map M",
+        "distance bgp 20 200 200",
+    ] {
+        for family in ["ipv4 vpn", "l2vpn evpn", "ipv4 flowspec"] {
+            assert!(filters_ipv4(family, between), "{family}: {between}");
+        }
+    }
+    assert!(!filters_ipv4("ipv6 unicast", "maximum-paths ibgp 4"));
+}

@@ -181,7 +181,13 @@ fn is_foreign(words: &[&str]) -> bool {
 /// Whether `router bgp` has this statement, and the family has not. FRR then goes back there, where filters are those of IPv4.
 fn ends_a_family(words: &[&str], family: Option<Family>) -> bool {
     let is_ipv6 = family.is_some_and(|it| matches!(it.numbers(), [0, 2, _]));
+    // EVPN, VPN and flowspec.
+    let is_service = family.is_some_and(|it| matches!(it.numbers(), [_, _, 70 | 128 | 133]));
     match words.strip_prefix(&["no"]).unwrap_or(words) {
+        [
+            "maximum-paths" | "redistribute" | "aggregate-address" | "table-map" | "distance",
+            ..,
+        ] if is_service => true,
         ["network" | "aggregate-address", prefix, ..] => is_ipv6 && !prefix.contains(':'),
         ["neighbor", _, "peer-group"] => true,
         ["neighbor", _, "capability", kind, ..] => *kind != "orf",
