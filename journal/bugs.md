@@ -1003,5 +1003,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1690 | [beside a stalled client, a route that moved back to its PE had a gap](bugs/bug-1690-stalled-client-parts-a-moved-route.md) | mended |
 | 1691 | [past seven eighths, an idle feed pays for a newcomer's few routes](bugs/bug-1691-idle-feed-pays-for-a-newcomer.md) | **open** |
 | 1692 | [paused peers still took a node past its budget](bugs/bug-1692-paused-growers-pass-the-budget.md) | mended |
+| 1701 | [`import` stayed in a VPN family where FRR leaves it](bugs/bug-1701-maximum-paths-keeps-the-imported-family.md) | mended |
+| 1710 | [a former owner with an old map repeats old ACKs after a lease](bugs/bug-1710-former-owner-repeats-old-acks.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -43,3 +43,9 @@ Tables were then right 2.9 and 1.8 s after that attack, against 7.6 s before (si
 **Cost.** If churn alone overloads a cluster so far that trips last over half a second, its queue can become eight times as long. That was not measured.
 
 **Left.** On starved cores the restarted nodes can take over a minute to get their copies, which the audit also counts as a failure.
+
+## It is no longer only starved cores
+
+The whole audit's `all-at-once` failed at 260a25da and at 4b9042f1, on 16 to 20 cores beside other labs of the audit. In the same attack a restarted node was ready only after 44 s, or the stopping one had not left after a minute. No session ended, and no route was wrong or late.
+Four labs then ran that attack side by side on 20 cores, two with 0.2.0. It lasted 68 s in one of ours and 167 s in one of 0.2.0, and the other two were stopped after three minutes. So it is no regression.
+By reading, each copy and hand-over waits for a trip through queues that the attackers' least credit keeps seconds long. Nothing further was tried.

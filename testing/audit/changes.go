@@ -5,6 +5,7 @@ package main
 
 import (
 	"math/rand"
+	"os"
 	"slices"
 	"time"
 )
@@ -84,7 +85,11 @@ func (t *trial) seatAudiences() {
 		{paths: 2}, {paths: 3, place: 1, hidden: some},
 	}
 	seat := func(r *rules, _ *rand.Rand) { r.audiences = audiences }
+	// The tables are empty, so they cannot show when the change has reached every prefix. The command must wait for that.
+	noWait := os.Getenv("STRATUS_NO_WAIT")
+	must(os.Setenv("STRATUS_NO_WAIT", "0"))
 	t.changeRules(0, rand.New(rand.NewSource(t.seed)), seat, (*rules).changeImport, (*rules).changeCosts, (*rules).changeExport)
+	must(os.Setenv("STRATUS_NO_WAIT", noWait))
 	time.Sleep(200 * time.Millisecond)
 	for n := 1; n < len(audiences); n++ {
 		for i := range 3 {
