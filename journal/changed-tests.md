@@ -393,3 +393,4 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `a_pause_of_growth_leaves_a_table_a_trickle_…` | Its peer grows during the pause, not before it (bug 1587). | Accepted |
 | The case of bug 1024 | The peer's total has our default membership, since bug 1422. It still fails on 0.2.0. | Accepted |
 | `returned_routes_are_withdrawn.py` | A new form had raised the time limit for all. | As strict, but the old forms have their limit back. |
+| The audit's `paths` | Its first change of rules did not wait, and empty tables were taken as proof that it had been applied. It now waits. | Not yet read |
