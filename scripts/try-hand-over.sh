@@ -1,10 +1,10 @@
 #!/bin/bash
-# Builds release 0.2.0, and moves live sessions from it to the
+# Builds the last release, and moves live sessions from it to the
 # present one and back, under churn and faults. The lab judges every promise.
 # With the argument `build`, it only builds. That is needed once, and is kept in target/pinned.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-pin=2595a5b06c2f07d2dceccb0a2e5ec7d16b654aed
+pin=4833e38c08cd860b4b8ca224a7be0a9c0d2edb2b
 old=$PWD/target/pinned/stratus-$pin
 
 if [ ! -x "$old" ]; then

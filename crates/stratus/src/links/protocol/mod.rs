@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 18,
-    oldest: 18,
+    version: 19,
+    oldest: 19,
 };
 
 impl Protocol {
