@@ -20,7 +20,9 @@ pub const ALPN: &[u8] = b"stratus-handover";
 /// No request or reply is longer.
 pub const LONGEST_MESSAGE_BYTES: usize = 1 << 30;
 /// The names in a `requires` list that this release understands. All of the first format needs none.
-const FEATURES: [&str; 0] = [];
+const FEATURES: [&str; 1] = [EARLIER_UPDATES];
+/// The feature of [`Run::earlier_updates`].
+pub const EARLIER_UPDATES: &str = "earlier-updates";
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -49,13 +49,15 @@ pub(crate) struct Outage {
     pub(crate) peers: BTreeSet<IpAddr>,
     /// Those that had routes, and have yet to send them again.
     pub(crate) sources: BTreeSet<IpAddr>,
+    /// Those that are awaited no longer. A peer that is still away keeps their routes, so their next loss counts too.
+    pub(crate) former_sources: BTreeSet<IpAddr>,
     /// For how long any of them keeps our routes.
     pub(crate) kept_for: Duration,
     /// The time since the last of those sessions ended.
     pub(crate) age: Duration,
     /// Those that are connected again, and for how long.
     pub(crate) returned: BTreeMap<IpAddr, Duration>,
-    /// For how long each source that has shown life has opened no connection, and not added to its table.
+    /// For how long each source that has shown life has not added to its table.
     pub(crate) idle: BTreeMap<IpAddr, Duration>,
     /// The sources whose tables this node's answer to the running restart covers.
     pub(crate) whole: BTreeSet<IpAddr>,
@@ -78,6 +80,7 @@ impl Outage {
         let Outage {
             peers,
             sources,
+            former_sources,
             kept_for,
             age,
             // The other cluster sees these in the sessions that it is given.
@@ -88,6 +91,7 @@ impl Outage {
         handover::Outage {
             peers: peers.iter().map(IpAddr::to_string).collect(),
             sources: sources.iter().map(IpAddr::to_string).collect(),
+            former_sources: former_sources.iter().map(IpAddr::to_string).collect(),
             kept_ms: kept_for.as_millis() as u64,
             age_ms: age.as_millis() as u64,
         }
@@ -100,6 +104,7 @@ impl Outage {
         Ok(Outage {
             peers: parse(&it.peers)?,
             sources: parse(&it.sources)?,
+            former_sources: parse(&it.former_sources)?,
             kept_for: Duration::from_millis(it.kept_ms),
             age: Duration::from_millis(it.age_ms),
             ..Outage::default()

@@ -1,6 +1,6 @@
 //! An Adj-RIB-In as UPDATEs, for the cluster that is to take its session over.
 
-use bgp::{Attributes, Dialect, Family, Route, Update, with_format};
+use bgp::{Attributes, Dialect, Families, Family, Route, Update, with_format};
 use handover::{Result, Run, refused};
 
 use super::{AdjIn, RefreshEpoch};
@@ -13,6 +13,7 @@ pub struct Tap {
     names: RouteList,
     /// Those that have changed since `names` was made.
     changed: RouteList,
+    has_earlier_updates: bool,
 }
 
 /// Routes that can share UPDATEs. Withdrawals have no attributes.
@@ -33,6 +34,20 @@ impl Tap {
             most_labels: bgp::ByFamily::all(bgp::MOST_LABELS),
             ..*session
         }
+    }
+
+    /// The same for stale routes, whose connection may have had other capabilities.
+    pub fn earlier_dialect(session: &Dialect) -> Dialect {
+        Tap::dialect(&Dialect {
+            add_path_in: Families::ALL,
+            extended_next_hop: Families::ALL,
+            ..*session
+        })
+    }
+
+    /// Whether it has given out any [`Run::earlier_updates`].
+    pub fn has_earlier_updates(&self) -> bool {
+        self.has_earlier_updates
     }
 
     /// Notes the routes that an UPDATE changes.
@@ -63,7 +78,7 @@ impl Tap {
         out: &mut Vec<Run>,
     ) -> Result<usize> {
         const ROUTE_BYTES: usize = 16;
-        let (dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
+        let mut buffer = Vec::new();
         let (mut all, mut bytes) = (Vec::<Alike>::new(), 0);
         while bytes < most_bytes && !self.is_empty() {
             let Some(name) = self.names.pop() else {
@@ -91,7 +106,9 @@ impl Tap {
             bytes += ROUTE_BYTES + route.nlri.len();
         }
         for alike in all {
-            out.push(alike.encode(&dialect)?);
+            let run = alike.encode(dialect)?;
+            self.has_earlier_updates |= !run.earlier_updates.is_empty();
+            out.push(run);
         }
         Ok(bytes)
     }
@@ -107,20 +124,31 @@ impl Tap {
 }
 
 impl Alike {
-    fn encode(mut self, dialect: &Dialect) -> Result<Run> {
-        let (mut run, mut updates) = (Run::default(), Vec::new());
+    fn encode(mut self, session: &Dialect) -> Result<Run> {
+        let mut run = Run::default();
+        let attrs = self.dated.as_ref().map(|(received, epoch)| {
+            let (attrs, discarded) = Attributes::split_dropped(received);
+            (run.epoch, run.discarded) = (*epoch, discarded.to_vec().into());
+            attrs
+        });
         with_format!(self.family, F => {
             let routes = Vec::from_iter(std::iter::from_fn(|| self.routes.pop()?.parse::<F>()));
-            if let Some((received, epoch)) = &self.dated {
-                let (attrs, discarded) = Attributes::split_dropped(received);
-                (run.epoch, run.discarded) = (*epoch, discarded.to_vec().into());
-                Route::announce(&mut updates, attrs, &routes, dialect)
-                    .map_err(|why| refused(format!("{} cannot be carried: {why}", routes[0].key)))?;
-            } else {
-                Route::withdraw(&mut updates, &routes, dialect);
+            let write = |dialect: Dialect| {
+                let mut updates = Vec::new();
+                match attrs {
+                    Some(attrs) => Route::announce(&mut updates, attrs, &routes, &dialect)
+                        .map_err(|why| refused(format!("{} cannot be carried: {why}", routes[0].key)))?,
+                    None => Route::withdraw(&mut updates, &routes, &dialect),
+                }
+                Result::Ok(updates.into())
+            };
+            let keeps_ids =
+                session.add_path_in.contains(self.family) || routes.iter().all(|it| it.path_id == 0);
+            match keeps_ids.then(|| write(Tap::dialect(session))) {
+                Some(Ok(updates)) => run.updates = updates,
+                _ => run.earlier_updates = write(Tap::earlier_dialect(session))?,
             }
         });
-        run.updates = updates.into();
         Ok(run)
     }
 }
@@ -155,4 +183,28 @@ fn import_policy_still_sees_what_was_discarded_from_a_route() {
         Attributes::join_dropped(copy.announced().next().unwrap().0, &runs[0].discarded),
         received
     );
+}
+
+#[test]
+fn bug_1800_stale_routes_keep_what_the_present_connection_cannot_carry() {
+    let (session, mut decoder) = (Dialect::default(), bgp::Decoder::default());
+    let earlier = Tap::earlier_dialect(&session);
+    for (path_id, next_hop) in [(2, "10.0.0.1"), (0, "2001:db8::1")] {
+        let attrs = Attributes::new(next_hop.parse().unwrap()).to_bytes();
+        let path = bgp::Nlri {
+            prefix: "10.0.0.0/8".parse().unwrap(),
+            path_id,
+        };
+        let (mut message, mut routes, mut runs) = (Vec::new(), AdjIn::default(), Vec::new());
+        bgp::write_announcements(&mut message, &attrs, &[path], &earlier).unwrap();
+        let Ok(bgp::Message::Update(update)) = decoder.decode(&message, &earlier) else {
+            panic!()
+        };
+        let (received, announced) = update.received().next().unwrap();
+        routes.announce(received, announced, |_, _| {});
+        let mut tap = Tap::default();
+        (tap.read((&routes, &session), usize::MAX, &mut runs)).unwrap();
+        assert!(runs[0].updates.is_empty() && tap.has_earlier_updates());
+        assert_eq!(runs[0].earlier_updates, message);
+    }
 }

@@ -138,10 +138,14 @@ impl Session {
                 .then(|| replica.routes.target_filter(replica.staleness.dead_below));
             (agreed.dialect, replica.holds.clone(), filter)
         });
+        let mut session = replica.to_portable(acked);
+        if self.stream().is_some_and(|it| it.tap.has_earlier_updates()) {
+            session.requires.push(handover::EARLIER_UPDATES.to_owned());
+        }
         Departure {
             peer: self.address(),
             config,
-            session: replica.to_portable(acked),
+            session,
             routes: self.tap_position(),
             output,
             served,
@@ -164,10 +168,16 @@ impl Replica {
             .phase
             .routing()
             .ok_or_else(|| malformed(&"it has no session"))?;
-        let (dialect, mut decoder) = (Tap::dialect(&agreed.dialect), bgp::Decoder::default());
+        let mut decoder = bgp::Decoder::default();
         for run in Runs::decode(routes)?.runs {
             self.routes.set_epoch(run.epoch);
-            let mut rest = &run.updates[..];
+            let (mut rest, dialect) = match run.earlier_updates.is_empty() {
+                true => (&run.updates[..], Tap::dialect(&agreed.dialect)),
+                false => (
+                    &run.earlier_updates[..],
+                    Tap::earlier_dialect(&agreed.dialect),
+                ),
+            };
             while !rest.is_empty() {
                 let len =
                     bgp::message_len(rest, dialect.max_received()).map_err(|it| malformed(&it))?;
