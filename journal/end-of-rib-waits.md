@@ -43,6 +43,16 @@ In the first, P3 wants the routes gone by 30 s, since one reflector that never r
 | A silent peer's kernel acknowledged our KEEPALIVEs | Used: that peer was not cut off. It does not help with a loss of power. |
 | Wait `deferral_time` for all | Broke P3 (bug 1153), also for third peers' withdrawals that the client had missed. |
 | The source has a session again | Missed BIRD, which takes none for 60 s after its hold timer has expired (bug 1345). |
-| **The source is not idle** | Chosen. It is awaited for 24 s after it has last opened or accepted a TCP connection, or added to its table, and for `deferral_time` at most. Connections count only in the first 60 s (bug 1513). We dial it four times or more in 24 s. A late source that we do not dial, or cannot reach, still looks dead. |
+| The source opens or accepts TCP connections | Was used, for the first 60 s. BIRD does so too for a session that is shut down, so this broke P3 (bug 1513). |
+| **The source's table grows** | Chosen. It is awaited for 24 s after it has last added to its table, and for `deferral_time` at most. For longer protection the source must consent, by the N bit or LLGR. |
+| Defer nothing after partial outages, as FRR and BIRD do | Would delete a mechanism that has bred twenty bugs, but would reopen bug 928. |
 
-A source with graceful restart needs none of this, as we keep its routes and send them again. A restart of the whole cluster keeps `deferral_time`, as one reflector would defer too (RFC 4724 section 4.1).
+For how long a BIRD client lacks routes after 13 s of outage, with the source in a range (one run each, with a prototype):
+
+| reflector | plain BIRD source | source with LLGR, 35 s late |
+| --- | --- | --- |
+| one BIRD | 47 s | 0.1 s |
+| Stratus before | 21 s | 10 s |
+| Stratus, keeping an LLGR peer's routes at hold expiry | 23 s | 0 s |
+
+A source that has consented needs none of this, as we keep its routes and send them again. A restart of the whole cluster keeps `deferral_time`, as one reflector would defer too (RFC 4724 section 4.1).

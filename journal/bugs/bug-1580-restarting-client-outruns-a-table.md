@@ -11,4 +11,9 @@ It caused [bug 1681](bug-1681-rejoined-node-holds-a-restarting-client.md), which
 
 **Wrong guess.** That the first vote can be spent early. A restart has only one, and a later restarting peer needs it. An early vote must be repeatable, and leave the stage as it is.
 
-**The test.** The case `restarting_client_outruns_a_table_beside_another_source`, which is expected to fail.
+**The fix.** No new vote. A released End-of-RIB waits for the routes that shards had postponed by then, and a table counts as arriving for a second after its end, by when the log says what is postponed.
+The first alone failed in two runs of two.
+
+**What is left.** A failover in that second can outlast it.
+
+**The test.** `a_restarting_peer_waits_for_the_end_of_a_table_to_be_decided_beside_another_source`, and the case `restarting_client_outruns_a_table_beside_another_source`.

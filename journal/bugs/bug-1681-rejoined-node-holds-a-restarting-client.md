@@ -10,4 +10,4 @@
 
 **The test.** The case `rejoined_node_holds_a_restarting_client`.
 
-**The cost.** Bug 1580 is open.
+**Later.** Bug 1580 was fixed without a vote.

@@ -10,4 +10,4 @@
 
 **The test.** The case `early_vote_drops_a_restarting_sources_routes`.
 
-**The cost.** Bug 1580 is open.
+**Later.** Bug 1580 was fixed without a vote.

@@ -3,15 +3,14 @@
 
 Two real BIRDs, a client and a source, are cut off for 13 s. Meanwhile the source's session is disabled (`birdc disable`). It has
 another neighbour, so it still accepts our connections and closes them. The client returns at once, and keeps the source's routes
-for 84 s. It was `deferral_time`, 180 s, which PATIENCE_S=100 guards against.
+for 84 s.
 
 Promise: B3.
-Cause (read): in the first minute, each TCP connection that opens counts as the source's life (`Feed::Connected`, sessions/slot/owner.rs).
+Cause: in the first minute, each TCP connection that opened counted as a sign of the source's life.
 
 CONTROL=1: the source has no other neighbour, so it stops listening.
 """
 
-import os
 import time
 
 from reports import EDGES, Bird, Cluster, group, needs, network, until
@@ -21,7 +20,7 @@ BIRD = """protocol static { ipv4; %s }
 protocol bgp up { local 198.19.0.%d as 65000; neighbor 198.18.0.1 as 65000; multihop; %s ipv4 { import all; export all; }; }"""
 OTHER = "protocol bgp second { local 198.19.0.1 as 65000; neighbor 198.19.0.9 as 65000; multihop; passive; ipv4; }"
 GROUP = "graceful_restart = true\nlong_lived_stale_time = 14_400\nhold_time = 9"
-PATIENCE_S = int(os.environ.get("PATIENCE_S", "45"))
+PATIENCE_S = 30
 
 
 def check(net):

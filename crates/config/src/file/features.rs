@@ -19,7 +19,7 @@ pub(crate) struct RpkiKeys {
     /// For so many seconds ROAs are kept while no cache works. Default: what the cache says, usually 7200.
     pub(crate) expire: Option<At<u32>>,
     /// For so many seconds at most, a cluster that has just started holds back the routes whose import
-    /// policy needs ROAs. Default: 60.
+    /// policy needs ROAs. Default: 20.
     pub(crate) startup_wait: Option<u16>,
 }
 

@@ -157,10 +157,6 @@ impl Deferral {
         }
     }
 
-    pub(super) fn handle_connection(&mut self, peer: IpAddr) {
-        partial::note_connection(&mut self.outages, peer);
-    }
-
     pub(super) fn handle_senders(&mut self, slot: SlotId, senders: Senders) {
         let before = self.slots.remove(&slot).unwrap_or_default();
         self.known.follow(&before.with_routes, &senders.with_routes);

@@ -38,6 +38,7 @@ impl Outage {
     fn with(mut self, other: Outage) -> Outage {
         self.peers.extend(other.peers);
         self.sources.extend(other.sources);
+        self.former_sources.extend(other.former_sources);
         self.kept_for = self.kept_for.max(other.kept_for);
         self.age = self.age.min(other.age);
         self.returned.extend(other.returned);
@@ -76,7 +77,13 @@ impl Outages {
             let stale_times = Family::ALL.into_iter().map(|family| it.stale_time(family));
             u32::from(it.restart_time) + stale_times.fold(0, u32::max)
         });
-        (self.all.iter_mut()).for_each(|it| _ = it.returned.remove(&peer));
+        for outage in &mut self.all {
+            outage.returned.remove(&peer);
+            if had_routes && outage.former_sources.remove(&peer) {
+                outage.peers.insert(peer);
+                outage.sources.insert(peer);
+            }
+        }
         self.excused.remove(&peer);
         let first = self.all.partition_point(|it| it.age > silence);
         let overlapping = self.all.drain(first..).reduce(Outage::with);
@@ -86,9 +93,8 @@ impl Outages {
         outage.kept_for = outage.kept_for.max(Duration::from_secs(kept_s.into()));
         outage.age = Duration::ZERO;
         self.all.push(outage);
-        if self.all.len() > MOST_OUTAGES
-            || self.all.iter().map(|it| it.peers.len()).sum::<usize>() > MOST_PEERS
-        {
+        let size = |it: &Outage| it.peers.len() + it.former_sources.len();
+        if self.all.len() > MOST_OUTAGES || self.all.iter().map(size).sum::<usize>() > MOST_PEERS {
             let at = self
                 .all
                 .iter()
@@ -152,12 +158,14 @@ impl Outages {
     /// A restart has ended. For the sources that are still missing, `rule` says whether a peer that has waited so long waits on.
     pub(super) fn release<F: Fn(Duration) -> bool>(&mut self, rule: impl Fn(&Outage) -> F) {
         self.all.retain_mut(|it| {
-            it.sources = &it.sources - &std::mem::take(&mut it.whole);
+            let awaited = it.sources.clone();
+            it.sources = &awaited - &std::mem::take(&mut it.whole);
             let waits_on = rule(it);
             for (peer, _) in it.returned.extract_if(.., |_, waited| !waits_on(*waited)) {
                 it.peers.remove(&peer);
                 it.sources.remove(&peer);
             }
+            it.former_sources.extend(awaited.difference(&it.sources));
             // A source with a longer hold time may yet join those that are still away.
             if it.sources.is_empty() {
                 it.peers.retain(|peer| it.returned.remove(peer).is_none());

@@ -387,23 +387,45 @@ impl Node {
     }
 }
 
-/// Bugs 1345 and 1513.
+/// Bug 1801.
 #[test]
-fn a_source_is_awaited_while_it_takes_connections_but_only_for_its_idle_hold_time() {
-    for (answers_s, due_s) in [(30, 49), (60, 79), (300, 79)] {
+fn a_client_that_stays_away_waits_for_a_source_that_was_back_and_is_lost_again() {
+    for is_handed_over in [false, true] {
         let mut node = Node::after_outage_of(&[PEER, CLIENT]);
+        node.deferral.known.follow(&BTreeSet::new(), &[PEER].into());
+        node.connect(PEER, Some(Table::Whole));
+        assert!(!node.withholds_after(20, CLIENT));
+        if is_handed_over {
+            let outages = node.deferral.portable_outages();
+            node = Node::new();
+            node.deferral.adopt_outages(&outages).unwrap();
+        }
+        node.deferral.handle_loss(PEER, 9 * SECOND, &node.view);
+        (node.deferral).handle_senders(slot_of(PEER), Senders::default());
         node.connect(CLIENT, None);
-        let due = (0..300).find(|second| {
-            if second % 5 == 0 && *second < answers_s {
-                node.deferral.handle_connection(PEER);
-            }
-            !node.withholds_after(1, CLIENT)
-        });
-        assert!(
-            due.is_some_and(|it: u32| it.abs_diff(due_s) <= 1),
-            "{due:?}"
-        );
+        assert!(node.withholds_after(20, CLIENT));
+        node.connect(PEER, Some(Table::Whole));
+        assert!(!node.withholds_after(1, CLIENT));
     }
+}
+
+/// Bug 1580.
+#[test]
+fn a_restarting_peer_waits_for_the_end_of_a_table_to_be_decided_beside_another_source() {
+    let (mut node, other) = (Node::new(), [10, 0, 0, 9].into());
+    node.deferral
+        .known
+        .follow(&BTreeSet::new(), &[other].into());
+    for peer in [PEER, CLIENT, other] {
+        node.deferral.handle_loss(peer, 9 * SECOND, &node.view);
+    }
+    node.connect_unfinished(CLIENT, Some(Table::Paused), Unfinished::Restarting);
+    node.connect_unfinished(PEER, None, Unfinished::Sending);
+    node.connect(other, None);
+    assert!(node.withholds_after(30, CLIENT));
+    node.connect(PEER, Some(Table::Whole));
+    (node.deferral).tick(&node.view, (&node.decider, &node.table), node.now);
+    assert!(node.withholds_after(0, CLIENT) && !node.withholds_after(2, CLIENT));
 }
 
 /// Bug 1346.

@@ -11,8 +11,12 @@ use crate::sessions::journal::Phase;
 const RESTART_TIME_S: u16 = 3;
 const STALE_TIME_S: u32 = 7200;
 
-/// The peer has two paths, and the second has NO_LLGR.
 fn pair(notification: bool) -> Pair {
+    pair_with(notification, STALE_TIME_S)
+}
+
+/// The peer has two paths, and the second has NO_LLGR.
+fn pair_with(notification: bool, stale_time_s: u32) -> Pair {
     let mut pair = Pair::new();
     for replica in [&mut pair.owner.replica, &mut pair.standby] {
         if let Phase::Established(agreed) = &mut replica.phase {
@@ -21,7 +25,7 @@ fn pair(notification: bool) -> Pair {
                 restart_time: RESTART_TIME_S,
                 families: Families::ALL,
                 long_lived: Some(LongLived {
-                    stale_time: ByFamily::all(STALE_TIME_S),
+                    stale_time: ByFamily::all(stale_time_s),
                     forwarding: Families::ALL,
                 }),
                 ..GracefulRestart::default()
@@ -118,11 +122,24 @@ fn we_send_a_hard_reset_unless_the_peer_only_seems_dead() {
         assert_eq!(ended.last_words(), expected.encode());
         assert!(ended.owner.fsm.has_ended());
 
-        let mut silent = pair(has_bit);
+        let mut silent = pair_with(has_bit, 0);
         silent.owner.fsm.notify_gracefully(&expiry);
         assert_eq!(silent.last_words(), expiry.encode());
         assert_eq!(silent.owner.fsm.is_restarting(), has_bit);
     }
+}
+
+/// Bug 1345.
+#[test]
+fn a_peer_with_llgr_and_no_n_bit_keeps_its_routes_at_hold_expiry_and_is_sent_nothing() {
+    let mut pair = pair(false);
+    pair.commit();
+    let written = pair.standby.written;
+    (pair.owner.fsm).notify_gracefully(&Notification::hold_timer_expired());
+    pair.commit();
+    let mut pair = pair.swap();
+    assert!(pair.owner.fsm.is_restarting() && pair.standby.written <= written);
+    assert_eq!(pair.paths(), [(1, false), (2, false)]);
 }
 
 /// Bug 612.
