@@ -37,6 +37,8 @@ Five nodes and 100 clients on 17 cores of a machine whose load was 70 to 150, so
 With a million prefixes and 5,000 routers, a change of the IGP that moved every prefix for one location took about 9 s. The profile was led by export, and reconsidering was not among its first 25 functions.
 The target for `swing` is 100 ms. It has not been timed on a quiet machine.
 
+A path whose next hop has gone was dormant too. [It now only loses](unreachable-next-hops.md).
+
 ## What failed
 
 - **A death during a swing kept bystanders waiting 6 to 8 s.** Standbys reconsider unpaced, so they are far ahead of the owner, and a takeover's review is hurried. It now keeps the pace if the standbys have lately changed many routes,

@@ -1,7 +1,5 @@
 # Bug 1110: a feed that was withdrawn on a live session froze half a topology
 
-Fixed in part.
-
 **Who found it.** A tester of real routers and connectors.
 
 **How it showed.** Two clusters exchanged BGP-LS, and the producer's sessions ended a second apart. Living PEs lost their routes until a feed returned.
@@ -14,6 +12,6 @@ Fixed in part.
 
 **The cost.** If a policy begins to reject Node NLRI, the costs stay for 25 s.
 
-**What is left.** A withdrawal that takes links or prefixes first, or goes router by router (`ORDER=routers`). Each step of the last is byte for byte what a producer sends when that router dies (RFC 9552 section 5.9), and K10 wants that followed within a second. Only the end tells the two apart, and not where the real deaths stopped. The first few routes of any withdrawal may pass in the same way.
+**The rest.** A withdrawal that takes links or prefixes first, or goes router by router (`ORDER=routers`). Each step of the last is byte for byte what a producer sends when that router dies (RFC 9552 section 5.9), and K10 wants that followed within a second. Only the end tells the two apart, and not where the real deaths stopped. The first few routes of any withdrawal may pass in the same way. So those routers do count as dead, but [an unreachable next hop only loses](../unreachable-next-hops.md).
 
 **Tried.** Going back to the topology from before the losses, once the producer had no routes left. That revived routers that had really died (1161, 1164). The patch is `experiments/igp-guesses.patch`.

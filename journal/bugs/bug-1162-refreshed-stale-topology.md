@@ -8,4 +8,4 @@
 
 **Test.** `refreshed_stale_topology_withdraws_pes.py`.
 
-**Cost.** 1114 is open again.
+**Later.** Stale routes are ignored again, since [an unreachable next hop only loses](../unreachable-next-hops.md).

@@ -12,4 +12,4 @@
 
 **The test.** `death_beside_new_routers_hangs_the_survivors.py`.
 
-**The cost.** Bug 1586 stays.
+**Later.** Bug 1586 was fixed without such a shard.

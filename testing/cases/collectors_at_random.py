@@ -309,11 +309,11 @@ def mistakes(sources, collectors, client, preference, metrics):
     for source in sources:
         accepted = {}
         for (key, path_id), (origin, router, version) in source.paths.items():
-            if router in metrics and (local_pref := preference(key, origin)):
+            if local_pref := preference(key, origin):
                 accepted[key, path_id] = (version, local_pref)
-                ranked.setdefault(key, []).append((-local_pref, metrics[router], source.address, path_id, version))
+                ranked.setdefault(key, []).append((router not in metrics, -local_pref, metrics.get(router), source.address, path_id, version))
         due[source.address] = [{name: (it[2], 100) for name, it in source.paths.items()}, accepted]
-    due["0.0.0.0"] = [{(key, 0): (min(paths)[4], -min(paths)[0]) for key, paths in ranked.items()}]
+    due["0.0.0.0"] = [{(key, 0): (min(paths)[5], -min(paths)[1]) for key, paths in ranked.items()}]
     for collector, (peer, tables) in itertools.product(collectors, due.items()):
         for version, want in enumerate(tables):
             name, table = f"table {version} of {peer} at {collector.address}", collector.peers.get(peer, [Table(0)] * 2)[version]
@@ -323,7 +323,7 @@ def mistakes(sources, collectors, client, preference, metrics):
             count = sum(collector.counts.get((peer, code + 2, struct.pack("!HB", *it)), 0) for it in FAMILIES)
             found += [f"{name} is reported as {count} routes, not {len(want)}"] * (count != len(want))
     have = {(key, version): local_pref for (key, _), (version, local_pref) in held(client).items()}
-    return found + compare("the client", have, {(key, it[4]): -it[0] for key, paths in ranked.items() for it in paths})
+    return found + compare("the client", have, {(key, it[5]): -it[1] for key, paths in ranked.items() for it in paths})
 
 
 def check(lab):

@@ -9,6 +9,8 @@ Promises: G1, G3, and igp.md: "A change of `routers` takes effect together with 
 Cause (read): only renewals wait for the costs (node/src/deciding/decider/holdings.rs, `awaits_costs`). A shard that is taken over
 is decided by the new configuration at once.
 
+That change is refused now, so the case does as it is told, and keeps the `costs`.
+
 CONTROL=1: the node dies 5 s later.
 """
 
@@ -18,11 +20,12 @@ import time
 
 from common import config
 from connectors import Producer, announce, connect, loopback, next_hop, until
-from operating import CONTROL, apply, edited, many
+from operating import CONTROL, apply, cli, edited, many, said
 from speakers import run_lab, settle
 
 os.environ["STRATUS_NO_WAIT"] = "1"
 KEYS, COSTS = many(20_000), 'costs = { "10.255.0.3" = 10, "10.255.0.2" = 20 }\n'
+ROUTERS = 'routers = ["10.255.0.4"]\n'
 LOCATION = os.environ.get("HOW") == "location"
 HEAD = '[igp]\n' + 'routers = ["10.255.0.1"]\n[igp.location.a]\n' * LOCATION
 REST = f"""{HEAD}{COSTS}
@@ -56,7 +59,10 @@ def check(lab):
     time.sleep(3)
     client.seen = lambda _, key, path_id, found: heard.append((time.monotonic(), found and found[3][3]))
     pid = int(lab.pids()[1])
-    apply(lab, edited(lab, lambda text: text.replace(COSTS, 'routers = ["10.255.0.4"]\n')), "--allow-loss")
+    done = cli(lab, "config", "apply", "--allow-loss", edited(lab, lambda text: text.replace(COSTS, ROUTERS)))
+    if done.returncode:
+        assert "add `routers` now" in said(done)
+        apply(lab, edited(lab, lambda text: text.replace(COSTS, COSTS + ROUTERS)), "--allow-loss")
     time.sleep(5 * CONTROL)
     os.kill(pid, signal.SIGKILL)
     time.sleep(5)

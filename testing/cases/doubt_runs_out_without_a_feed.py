@@ -9,6 +9,7 @@ Promise: K11. It takes six minutes. CONTROL=1: the producers are away for 20 s.
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n')
 PARTS = {1: range(2, 8), 2: range(8, 14)}

@@ -15,7 +15,8 @@ import os
 import time
 
 from common import config, run
-from connectors import Producer, announce, connect, igp, loopback, until
+from connectors import Producer, igp, loopback, until
+from demotion import announce, connect
 from operating import cli, said
 from speakers import V4, route, say
 

@@ -9,6 +9,7 @@ CONTROL=1: the sessions end in the other order, so no deadline is set before the
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n')
 

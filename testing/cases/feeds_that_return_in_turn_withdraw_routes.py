@@ -10,6 +10,7 @@ CONTROL=1: all return at once.
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(rest="""[igp]
 routers = ["10.255.0.1"]

@@ -54,7 +54,7 @@ def check(lab):
     time.sleep(3)
     client.seen = lambda _, key, path_id, found: heard.append((time.monotonic(), found and found[3][3]))
     file = edited(lab, lambda text: text.replace(COSTS, COSTS * CONTROL + 'routers = ["10.255.0.4"]\n'))
-    done = cli(lab, "config", "apply", "--allow-loss", file)
+    done = cli(lab, "config", "apply", "--force", "--allow-loss", file)
     say(said(done))
     assert done.returncode == 0
     time.sleep(3)

@@ -10,6 +10,7 @@ PLAIN=1: the client has no graceful restart, and the producers return after 2 s 
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(
     clients='families = ["ipv4", "bgp-ls"]\ngraceful_restart = true', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n'

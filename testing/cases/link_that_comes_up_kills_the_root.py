@@ -10,6 +10,7 @@ Promises: K7, K8 (a link counts only if both ends report it), K9. CONTROL=1: the
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(
     clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1", "10.255.0.5"]\ntrack = ["10.255.0.0/24"]\n'
@@ -31,6 +32,7 @@ def check(lab):
     for router, key in KEYS.items():
         announce(source, [key], loopback(router))
     assert until(lambda: set(client.table) == {KEYS[it] for it in range(1, 5)}, 10)
+    lost.clear()
     for ends in [(5, 4), (4, 5)] if CONTROL else [(4, 5), (5, 4)]:
         producer.announce(producer.half(*ends), producer.metric(10))
         time.sleep(3)

@@ -369,7 +369,7 @@ class Model(record.Model):
             return None
         a = without(a, filters.get("discard", []) + [26] * is_external)
         a = self.policy(group["import"], key, peer.address, a)[0]
-        if not a or came_stale and NO_LLGR in a.comms or self.is_gone(key, a.hop):
+        if not a or came_stale and NO_LLGR in a.comms:
             return None
         a = (add(a, "comms", STALE) if came_stale else a)._replace(lp=100 if a.lp is None else a.lp)
         if key[0] == RTC:
@@ -384,7 +384,7 @@ class Model(record.Model):
         moves = max([it & 0xFFFFFFFF for it in a.ext if it >> 48 == 0x0600], default=0) if key[0] == EVPN else 0
         is_own = key[0] in (VPN, VPN6) and self.group[path.peer.address].get("accept_own", False) and OWN in a.comms
         aigp = 2**70 if a.aigp is None else a.aigp + self.cost(None, a.hop)
-        return key[0] in LONG_LIVED and STALE in a.comms, -moves, -a.lp, not is_own, aigp, len(a.path), a.origin
+        return self.is_gone(key, a.hop), key[0] in LONG_LIVED and STALE in a.comms, -moves, -a.lp, not is_own, aigp, len(a.path), a.origin
 
     def order(self, key, paths, location):
         def neighbour(path):

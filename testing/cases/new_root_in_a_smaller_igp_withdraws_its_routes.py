@@ -15,7 +15,8 @@ import itertools
 import time
 
 from common import config
-from connectors import Producer, announce, connect, igp, loopback, next_hop, until
+from connectors import Producer, igp, loopback, next_hop, until
+from demotion import announce, connect
 from operating import CONTROL, cli, edited, many, said
 from speakers import run_lab, say, settle
 

@@ -16,7 +16,8 @@ import itertools
 import time
 
 from common import config, run
-from connectors import Producer, announce, connect, igp, loopback, next_hop, until
+from connectors import Producer, igp, loopback, next_hop, until
+from demotion import announce, connect
 from operating import CONTROL, cli, said
 from speakers import V4, number, route, say, settle
 

@@ -14,7 +14,8 @@ import os
 import time
 
 from common import config, run
-from connectors import Producer, announce, connect, igp, loopback, until
+from connectors import Producer, igp, loopback, until
+from demotion import announce, connect
 from speakers import V4, route, settle
 
 CONTROL = os.environ.get("CONTROL") == "1"

@@ -10,6 +10,7 @@ SILENT=1: the group has the key, and the second producer, which lacks the capabi
 """
 
 from connectors import *
+from demotion import announce, connect
 
 SILENT = ENV("SILENT") == "1"
 IGP = '[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n'

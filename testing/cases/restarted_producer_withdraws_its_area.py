@@ -9,6 +9,7 @@ CONTROL=1: the bit is set.
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(
     clients='families = ["ipv4", "bgp-ls"]\ngraceful_restart = true', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n'

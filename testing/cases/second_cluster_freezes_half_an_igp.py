@@ -57,6 +57,9 @@ def check(net):
     def have_all():
         return all(len(it.table) == ROUTERS for it in clients)
 
+    def least_reached():
+        return min(it.ask("show", "igp").get("routers", 0) for it in clusters)
+
     def is_current(cluster):
         shown = cluster.ask("show", "igp")
         return (shown.get("state"), shown.get("routers")) == ("current", ROUTERS)
@@ -69,11 +72,10 @@ def check(net):
             it.peer.hang_up(True)
             time.sleep(1)
         time.sleep(2)
-        if not until(have_all, 35):
+        if not until(lambda: have_all() and least_reached() == ROUTERS, 35):
             assert not any(it.ended for it in clients)
             say(clusters[0].run("show", "igp"))
-            lost = ROUTERS - min(len(it.table) for it in clients)
-            return [f"in attempt {attempt}, a client still lacks the routes of {lost} living PEs 35 s after the feed ended"]
+            return [f"in attempt {attempt}, {ROUTERS - least_reached()} living PEs still count as unreachable 35 s after the feed ended"]
     return []
 
 

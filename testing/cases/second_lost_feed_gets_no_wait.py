@@ -8,6 +8,7 @@ CONTROL=1: the first producer stays.
 """
 
 from connectors import *
+from demotion import announce, connect
 
 TEXT = config(clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n')
 

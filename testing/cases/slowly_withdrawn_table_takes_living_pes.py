@@ -9,6 +9,10 @@ ORDER=sorted: by NLRI. ORDER=routers: router by router, which is what their deat
 
 from connectors import *
 
+# Routers that leave in turn count as dead, so only their sole paths must stay.
+if ENV("ORDER") != "routers":
+    from demotion import announce, connect
+
 TEXT = config(clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n')
 PES, ORDER = range(2, 61), ENV("ORDER")
 

@@ -11,6 +11,10 @@ AWAY=1: only one area's producers leave, for over 25 s. REMEDY=1 gives the produ
 
 from connectors import *
 
+# An area that stays away counts as dead, so only its sole paths must stay.
+if ENV("REMEDY") or not ENV("AWAY"):
+    from demotion import announce, connect
+
 TEXT = config(rest=f"""[igp]
 routers = ["10.255.0.1"]
 track = ["10.255.0.0/24"]

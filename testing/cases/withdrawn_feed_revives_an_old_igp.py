@@ -11,6 +11,7 @@ Promises: K11 (the last costs stay), K9, B4. CONTROL=1: no prefix flaps.
 """
 
 from connectors import *
+from demotion import announce, connect
 
 IS_SHORT = ENV("FLAPS") == "0"
 TEXT = config(clients='families = ["ipv4", "bgp-ls"]', rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n')

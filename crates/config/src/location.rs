@@ -48,6 +48,21 @@ pub struct Location {
     pub depth: u8,
 }
 
+impl Location {
+    /// Whether it gets its first `routers` and loses the costs that it `was` configured with. A shard that
+    /// changes owner before the learned costs have come would then choose by neither.
+    pub fn drops_costs_for_routers(&self, was: &Location) -> bool {
+        let (old, new) = (&was.igp, &self.igp);
+        let keeps_costs =
+            old.default_cost == new.default_cost && old.costs.iter().eq(new.costs.iter());
+        was.id == self.id
+            && was.routers.is_empty()
+            && !self.routers.is_empty()
+            && old.has_costs()
+            && !keeps_costs
+    }
+}
+
 pub(crate) fn add_path(written: &file::AddPath, of_group: Families) -> Checked<AddPath> {
     let count = |send: &At<Value>| {
         let count = match &**send {

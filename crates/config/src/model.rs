@@ -89,6 +89,11 @@ impl Igp {
     pub fn cost(&self, next_hop: IpAddr) -> u32 {
         *(self.costs.get(next_hop.to_canonical())).unwrap_or(&self.default_cost)
     }
+
+    /// Whether any cost is listed.
+    pub fn has_costs(&self) -> bool {
+        self.costs.values().next().is_some()
+    }
 }
 
 /// What is configured for one address or range.

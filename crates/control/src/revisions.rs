@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::Settings;
-use config::Config;
+use config::{Config, Location};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -294,6 +294,9 @@ impl Running {
                 node.name
             )));
         }
+        if from_file && !asked.force {
+            require_kept_costs(&self.config, new)?;
+        }
         // Other zones give nodes other shares of the work, for which they may lack the memory.
         let is_due = match asked.source {
             Source::Version(to) if self.awaits_confirmation() => {
@@ -400,6 +403,23 @@ pub fn require_gateways(old: &Config, new: &Config) -> Result<(), Refused> {
         Some(lack) => Err(Refused::Conflict(format!("nothing was changed: {lack}"))),
         None => Ok(()),
     }
+}
+
+fn require_kept_costs(old: &Config, new: &Config) -> Result<(), Refused> {
+    let drops = |is: &&Location| {
+        old.locations
+            .iter()
+            .any(|it| is.drops_costs_for_routers(it))
+    };
+    let table = match new.locations.iter().find(drops) {
+        None => return Ok(()),
+        Some(it) if it.name.is_empty() => "igp".to_owned(),
+        Some(it) => format!("igp.location.{}", it.name),
+    };
+    Err(Refused::Conflict(format!(
+        "[{table}] needs its `costs` and `default_cost` until those of its first `routers` are learned; \
+         add `routers` now, and change the others afterwards, or add --force"
+    )))
 }
 
 fn membership(config: &Config) -> BTreeMap<&str, (SocketAddr, Option<SocketAddr>)> {

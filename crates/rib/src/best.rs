@@ -45,7 +45,7 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     (paths.iter()).for_each(|path| planted::spring(Site::BestPath, &path.ties.med.to_be_bytes()));
     let steps = paths.first().map(|path| path.merit.leading_steps());
     let mut running = Running { paths, lost };
-    running.keep_lowest(Step::WasUnreachable, |path| path.merit.was_unreachable());
+    running.keep_lowest(Step::Unreachable, |path| path.merit.is_unreachable());
     running.keep_lowest(Step::LongLivedStale, |path| path.merit.is_stale());
     // Section 9.1.1: the degree of preference, and what the family compares before or after that.
     for (at, step) in steps.into_iter().flatten().enumerate() {

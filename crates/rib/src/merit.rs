@@ -14,7 +14,7 @@ const IS_IP_VPN: u8 = 2;
 const IS_MEMBERSHIP: u8 = 3;
 const FAMILY_BITS: u8 = 3;
 const IS_STALE: u8 = 4;
-const WAS_UNREACHABLE: u8 = 8;
+const IS_UNREACHABLE: u8 = 8;
 
 /// What the first steps compare, in their order. Lower is better.
 ///
@@ -82,14 +82,14 @@ impl Merit {
         self
     }
 
-    /// That of the same path, if restored costs lack its tracked next hop, or if not.
-    pub(crate) fn if_unreachable(mut self, was_unreachable: bool) -> Merit {
-        self.flags = self.flags & !WAS_UNREACHABLE | (WAS_UNREACHABLE * u8::from(was_unreachable));
+    /// That of the same path, if the IGP lacks its tracked next hop, or if not.
+    pub(crate) fn if_unreachable(mut self, is_unreachable: bool) -> Merit {
+        self.flags = self.flags & !IS_UNREACHABLE | (IS_UNREACHABLE * u8::from(is_unreachable));
         self
     }
 
-    pub(crate) fn was_unreachable(self) -> bool {
-        self.flags & WAS_UNREACHABLE != 0
+    pub(crate) fn is_unreachable(self) -> bool {
+        self.flags & IS_UNREACHABLE != 0
     }
 
     pub(crate) fn is_stale(self) -> bool {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
-    /// Its next hop was unreachable when the cluster stopped, and the IGP has yet to be learned again.
-    WasUnreachable,
+    /// Its next hop is tracked, and the IGP has no route to it.
+    Unreachable,
     /// It has LLGR_STALE, and another does not.
     LongLivedStale,
     /// Another EVPN path is a default gateway's, is static, or has a higher sequence number.
@@ -43,7 +43,7 @@ pub enum Step {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
-            Step::WasUnreachable => "next hop unreachable before the restart",
+            Step::Unreachable => "no route to its next hop",
             Step::LongLivedStale => "long-lived stale",
             Step::MacMobility => "lower MAC mobility",
             Step::LocalPref => "lower LOCAL_PREF",

@@ -263,7 +263,7 @@ pub(crate) struct Igp {
     /// Loopback addresses of routers next to the reflector. Costs are learned from BGP-LS, and counted from
     /// the first of these that is in the IGP.
     pub(crate) routers: Option<At<Vec<IpAddr>>>,
-    /// Addresses or prefixes of next hops that are used only while the IGP has a route to them. It needs `routers`.
+    /// Addresses or prefixes of next hops whose paths lose to all others while the IGP has no route to them. It needs `routers`.
     #[serde(default)]
     pub(crate) track: Texts,
     /// The cost of a next hop that is not listed. Default: more than any that is.

@@ -59,6 +59,26 @@ fn a_file_replaces_only_the_revision_that_its_author_saw() {
 }
 
 #[test]
+fn bug_1586_the_first_routers_of_a_location_must_keep_its_costs() {
+    let (costs, routers) = ("costs = { '10.0.0.2' = 5 }\n", "routers = ['10.0.0.1']\n");
+    for head in [
+        "[igp]\n".to_owned(),
+        format!("[igp]\n{routers}[igp.location.a]\n"),
+    ] {
+        let text = |keys: &[&str]| format!("{}{head}{}", file(3), keys.concat());
+        let change = |old: &Running, keys: &[&str], force: bool| {
+            apply(old, &text(keys), json!({ "if_version": 2, "force": force }))
+        };
+        let old = commit(&first(3), &text(&[costs]), USUAL);
+        assert!(refusal(change(&old, &[routers], false)).contains("add `routers` now"));
+        change(&old, &[routers], true).unwrap();
+        change(&old, &[costs, routers], false).unwrap();
+        let learning = commit(&first(3), &text(&[costs, routers]), USUAL);
+        apply(&learning, &text(&[routers]), json!({ "if_version": 2 })).unwrap();
+    }
+}
+
+#[test]
 fn no_file_is_applied_until_the_last_change_is_confirmed_by_name() {
     let (second, seen) = (unconfirmed(), || json!({ "if_version": 2 }));
     assert!(refusal(apply(&second, &with_policy("b"), seen())).contains("awaits"));

@@ -64,11 +64,6 @@ impl Facts {
         self.version
     }
 
-    /// Whether import may make something else of any route than under the `former`, whatever its ROAs.
-    pub fn may_change_any_route(&self, former: &Facts, config: &config::Config) -> bool {
-        self.differs_in_waiting(former) || config.learns_igp() && !self.reaches_the_same_as(former)
-    }
-
     /// The memory that they take.
     pub fn bytes(&self) -> usize {
         let of_page = |page: &Arc<Page>| match &**page {

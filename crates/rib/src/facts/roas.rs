@@ -346,8 +346,9 @@ impl Facts {
         Some(changes)
     }
 
+    /// Whether routes wait for the first ROAs under only one of the two.
     #[inline]
-    pub(crate) fn differs_in_waiting(&self, other: &Facts) -> bool {
+    pub fn differs_in_waiting(&self, other: &Facts) -> bool {
         (self.roa_state() == RoaState::Awaited) != (other.roa_state() == RoaState::Awaited)
     }
 }

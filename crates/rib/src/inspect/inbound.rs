@@ -31,7 +31,6 @@ pub(super) enum Cause {
     SessionEnds,
     Family,
     Quarantined,
-    NextHopGone(std::net::IpAddr),
 }
 
 /// Runs import, as a shard's owner does. Its caller guards it, and discards it after a bug.
@@ -87,16 +86,10 @@ impl Importer {
         }
         let to = import.validated(destination(key), attrs, &self.facts);
         let imported = import.trace((to, &self.facts), attrs, &mut self.buffers, matched);
-        let accepted = imported.map_err(Cause::Import).and_then(|it| {
-            let attrs = it.decision.best().map_or(&[][..], |path| path.attrs);
-            match bgp::AttrView::new(attrs) {
-                Ok(view) if it.is_unreachable => Err(Cause::NextHopGone(view.next_hop())),
-                _ => Ok(Accepted {
-                    attrs: attrs.to_vec(),
-                    merit: it.merit,
-                    ties: it.ties,
-                }),
-            }
+        let accepted = imported.map_err(Cause::Import).map(|it| Accepted {
+            attrs: (it.decision.best()).map_or_else(Vec::new, |path| path.attrs.to_vec()),
+            merit: it.merit,
+            ties: it.ties,
         });
         self.buffers.misses.keep_if(true);
         Poll::Ready(accepted.map_err(Refusal))
@@ -109,11 +102,6 @@ impl Importer {
             (Cause::Import(refused), Some(peer)) => (refused, &peer.group),
             (Cause::Quarantined, _) => {
                 return "quarantined, as it has triggered a bug".to_owned();
-            }
-            (Cause::NextHopGone(next_hop), _) => {
-                return format!(
-                    "not used, as the IGP has no route to its next hop {next_hop} (`igp.track`)"
-                );
             }
             (Cause::Family, _) => {
                 return "refused on import, as its peer's group lacks this family".to_owned();

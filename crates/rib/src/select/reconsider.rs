@@ -1,7 +1,7 @@
 //! Bringing shards up to new [facts](crate::facts), without reading them again.
 //!
 //! A path whose import policy asks for its validity keeps its attributes as they were received, and is
-//! imported again from those. A path that is refused for now, or whose next hop has gone, is *dormant*:
+//! imported again from those. A path that is refused for now is *dormant*:
 //! its shard keeps it apart from those that are weighed.
 //!
 //! All paths of a route go from one version of the facts to the next in one step, and its input is

@@ -65,10 +65,11 @@ pub(super) fn igp(igp: &Igp) -> String {
         (_, None) => String::new(),
         (Some(route), Some(true)) => format!("The next hop is reached by {route}.\n"),
         (None, Some(true)) => {
-            "No route to the next hop is known, and its paths are used all the same.\n".to_owned()
+            "No route to the next hop is known, but it counts as reachable.\n".to_owned()
         }
         (_, Some(false)) => {
-            "The next hop has gone, and its paths are not used (`igp.track`).\n".to_owned()
+            "The next hop is unreachable, and its paths lose to all others (`igp.track`).\n"
+                .to_owned()
         }
     };
     let rows = igp.locations.iter().map(|it| {

@@ -11,10 +11,7 @@ use rib::facts::CostSummary;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::link_state::Statement;
-use super::snapshot::{Route, Snapshot};
-
-/// The log keeps so many for the next writer.
-const MOST_WITHDRAWN: usize = 4096;
+use super::snapshot::Snapshot;
 
 /// Who has exported one route.
 struct Told {
@@ -31,16 +28,9 @@ pub(super) struct Provenance {
     routes: BTreeMap<u64, Told>,
     /// A scope, and two producers that have it, in both orders.
     shared: BTreeSet<(u64, IpAddr, IpAddr)>,
-    /// The scope and the originator of each route that counts.
+    /// The scope and the originator of each route.
     living: BTreeSet<(u64, IpAddr)>,
-    /// Those of the routes that count.
     pub(super) originators: BTreeSet<IpAddr>,
-    /// The stale routes that do not.
-    pub(super) withdrawn: BTreeSet<u64>,
-}
-
-fn teller(route: &Route) -> Option<(u64, IpAddr)> {
-    Some((route.record.as_ref()?.scope, route.originator))
 }
 
 impl Provenance {
@@ -49,6 +39,7 @@ impl Provenance {
         let mut passed = BTreeMap::<[IpAddr; 2], BTreeMap<u64, bool>>::new();
         for (key, route) in &snapshot.routes {
             guard::progress();
+            new.originators.insert(route.originator);
             let Some(record) = &route.record else {
                 continue;
             };
@@ -73,6 +64,7 @@ impl Provenance {
                 former,
             };
             new.routes.insert(hash, told);
+            new.living.insert((scope, originator));
         }
         for ([a, b], scopes) in passed {
             // Producers of different areas may both describe their border router.
@@ -91,47 +83,6 @@ impl Provenance {
         (sharing.map(|it| it.2).chain(told.former)).any(|it| living.contains(&(told.scope, it)))
     }
 
-    /// Removes the long-lived stale routes that one of the `whole` peers has withdrawn, or that were
-    /// `withdrawn` before. A reflector is no witness to that, as its own copy may only have gone stale.
-    pub(super) fn drop_withdrawn(
-        &mut self,
-        snapshot: &mut Snapshot,
-        whole: &BTreeSet<IpAddr>,
-        withdrawn: &BTreeSet<u64>,
-    ) {
-        let is_live = |it: &&Route| it.is_direct && !it.is_stale && whole.contains(&it.source);
-        let living = snapshot.routes.values().filter(is_live);
-        let living = BTreeSet::from_iter(living.filter_map(teller));
-        snapshot.routes.retain(|key, route| {
-            let hash = xxh3_64(key);
-            let is_refuted = |it: &Told| match living.contains(&(it.scope, it.originator)) {
-                true => !route.is_direct,
-                false => self.has_witness(it, &living),
-            };
-            let is_withdrawn = route.is_stale
-                && (withdrawn.contains(&hash) || self.routes.get(&hash).is_some_and(is_refuted));
-            match is_withdrawn {
-                true => self.withdrawn.insert(hash),
-                false => {
-                    self.living.extend(teller(route));
-                    self.originators.insert(route.originator)
-                }
-            };
-            !is_withdrawn
-        });
-    }
-
-    /// For the next writer.
-    pub(super) fn note_in(&self, summary: &mut CostSummary) {
-        summary.originators = self.originators.clone();
-        summary.withdrawn = self
-            .withdrawn
-            .iter()
-            .copied()
-            .take(MOST_WITHDRAWN)
-            .collect();
-    }
-
     /// Whether a link out of the `reached` nodes has gone with its producer since the `last` read, and has no witness.
     pub(super) fn lacks_witness(&self, last: &Provenance, reached: &BTreeSet<u64>) -> bool {
         let living = &self.living;
@@ -139,7 +90,6 @@ impl Provenance {
             (it.ends).is_some_and(|[from, to]| reached.contains(&from) && !reached.contains(&to))
                 && !self.originators.contains(&it.originator)
                 && !self.routes.contains_key(hash)
-                && !last.withdrawn.contains(hash)
                 && !self.has_witness(it, living)
                 && !last.has_witness(it, living)
         })
@@ -160,10 +110,8 @@ pub(super) fn is_torn(before: &CostSummary, found: &CostSummary) -> bool {
 #[cfg(test)]
 mod tests {
     use super::super::link_state::{Link, Node, Record};
+    use super::super::snapshot::Route;
     use super::*;
-
-    /// Added to a producer's number: its routes come through a reflector, which has marked them as stale.
-    const STALE: u8 = 100;
 
     fn address(number: u8) -> IpAddr {
         [10, 0, 0, number].into()
@@ -176,15 +124,13 @@ mod tests {
         }
     }
 
-    /// Router 1 has a link to each of these, which that producer exports. Returns to which it counts.
-    fn read(links: &[(u8, u8)], last: Option<&Provenance>) -> (Provenance, Vec<u8>) {
+    /// Router 1 has a link to each of these, which that producer exports.
+    fn read(links: &[(u8, u8)], last: Option<&Provenance>) -> Provenance {
         let mut snapshot = Snapshot::default();
         for &(to, producer) in links {
             let route = Route {
                 source: address(producer),
-                originator: address(producer % STALE),
-                is_direct: producer < STALE,
-                is_stale: producer > STALE,
+                originator: address(producer),
                 record: Some(Record {
                     node: node(1),
                     scope: 1,
@@ -193,44 +139,15 @@ mod tests {
             };
             snapshot.routes.insert([to].into(), route);
         }
-        let (mut new, whole) = (Provenance::of(&snapshot, last), snapshot.sources());
-        let withdrawn = last.map(|it| it.withdrawn.clone()).unwrap_or_default();
-        new.drop_withdrawn(&mut snapshot, &whole, &withdrawn);
-        (new, snapshot.routes.keys().map(|it| it[0]).collect())
-    }
-
-    fn counted(reads: &[&[(u8, u8)]]) -> Vec<u8> {
-        let step = |last: Option<(Provenance, _)>, links: &&[_]| {
-            Some(read(links, last.map(|it| it.0).as_ref()))
-        };
-        reads.iter().fold(None, step).unwrap().1
-    }
-
-    #[test]
-    fn bug_1114_a_stale_copy_does_not_bring_back_what_a_producer_has_withdrawn() {
-        let (of_7, of_8) = (&[(2, 7), (3, 7)][..], &[(2, 8), (3, 8)][..]);
-        let (replaced, all_stale) = (
-            &[(2, STALE + 8), (3, 7)][..],
-            &[(2, STALE + 8), (3, STALE + 8)][..],
-        );
-        assert_eq!(counted(&[of_7, replaced]), [3]);
-        assert_eq!(counted(&[of_8, replaced]), [3]);
-        assert_eq!(counted(&[&[(2, STALE + 7), (3, 7)]]), [3]);
-        assert_eq!(counted(&[of_7, replaced, all_stale]), [3]);
-        assert_eq!(counted(&[of_7, replaced, of_8]), [2, 3]);
-        // The producer has gone, or has never had that part.
-        assert_eq!(counted(&[of_7, all_stale]), [2, 3]);
-        assert_eq!(counted(&[&[(2, 8), (3, 7)], replaced]), [2, 3]);
+        Provenance::of(&snapshot, last)
     }
 
     #[test]
     fn bug_1336_a_link_that_leaves_with_its_producer_needs_a_witness() {
         let reached = [1, 3].map(|it| node(it).hash()).into();
         let lacks_witness = |before: &[_]| {
-            let last = read(before, None).0;
-            read(&[(3, 7)], Some(&last))
-                .0
-                .lacks_witness(&last, &reached)
+            let last = read(before, None);
+            read(&[(3, 7)], Some(&last)).lacks_witness(&last, &reached)
         };
         assert!(lacks_witness(&[(2, 8), (3, 7)]));
         assert!(!lacks_witness(&[(2, 8), (3, 8)]) && !lacks_witness(&[(2, 7), (3, 7)]));

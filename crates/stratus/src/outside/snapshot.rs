@@ -33,31 +33,25 @@ pub(super) struct Route {
     pub(super) source: IpAddr,
     /// The router that has exported it, which may be behind a reflector.
     pub(super) originator: IpAddr,
-    /// That is the peer itself.
-    pub(super) is_direct: bool,
-    /// It has LLGR_STALE.
-    pub(super) is_stale: bool,
     pub(super) record: Option<Record>,
 }
 
 impl Route {
+    /// None for a long-lived stale route, which may describe an IGP of hours ago.
     fn of(key: &[u8], decided: &Decided) -> Option<Route> {
         let path = decided.decision().best()?;
         planted::spring(Site::Topology, path.attrs);
         let attrs = AttrView::new(path.attrs).ok()?;
-        let parsed = Attributes::parse(path.attrs).ok()?;
+        let parsed = (Attributes::parse(path.attrs).ok()).filter(|it| !it.is_stale())?;
         Some(Route {
             source: path.source,
             originator: parsed.originator_id.map_or(path.source, IpAddr::from),
-            // Import has added our own cluster id.
-            is_direct: parsed.cluster_list.len() == 1 && attrs.as_path_len() == 0,
-            is_stale: parsed.is_stale(),
             record: Record::read(key, attrs.link_state()),
         })
     }
 
     fn may_take_paths_away(&self) -> bool {
-        self.is_stale || self.record.as_ref().is_none_or(Record::forbids_transit)
+        self.record.as_ref().is_none_or(Record::forbids_transit)
     }
 }
 
@@ -242,8 +236,6 @@ mod tests {
         Some(Route {
             source: [10, 0, 0, 1].into(),
             originator: [10, 0, 0, 1].into(),
-            is_direct: true,
-            is_stale: false,
             record,
         })
     }

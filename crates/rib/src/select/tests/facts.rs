@@ -251,7 +251,7 @@ fn a_standby_that_is_ahead_keeps_the_pace_when_it_takes_over() {
 }
 
 #[test]
-fn bug_1252_a_next_hop_that_restored_costs_lack_is_the_last_resort() {
+fn bugs_1110_and_1252_an_unreachable_next_hop_is_the_last_resort() {
     let whole = facts([], [(2, [1, 1])]);
     let of_extent = |extent| {
         let mut facts = whole.clone();
@@ -276,7 +276,7 @@ fn bug_1252_a_next_hop_that_restored_costs_lack_is_the_last_resort() {
         for (extent, expected) in [
             (Extent::Restored, [Some(&living), Some(&dead)]),
             (Extent::Partial, [Some(&dead), Some(&dead)]),
-            (Extent::Whole, [Some(&living), None]),
+            (Extent::Whole, [Some(&living), Some(&dead)]),
         ] {
             owner.outcome();
             owner.learn(&of_extent(extent));

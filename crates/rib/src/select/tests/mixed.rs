@@ -109,14 +109,14 @@ impl Inputs {
     fn best(&self, key: &Key, eligible: impl Fn(&Offer) -> bool) -> Option<IpAddr> {
         let family = key.family();
         let usable = self.offers.iter().filter(|&((its_key, _), it)| {
-            let is_lost = it.exit < 2 && !self.costs.contains_key(&it.exit);
             let is_invalid = family == Family::Ipv4 && it.origin_as != self.valid_as;
-            let is_reachable = !is_lost || family == Family::RtConstrain;
-            its_key == key && is_reachable && !is_invalid && eligible(it)
+            its_key == key && !is_invalid && eligible(it)
         });
         let best = usable.min_by_key(|&(&(_, host), it)| {
             let cost = self.costs.get(&it.exit).map_or(u32::MAX, |&it| it);
+            let is_lost = it.exit < 2 && !self.costs.contains_key(&it.exit);
             (
+                is_lost && family != Family::RtConstrain,
                 it.is_stale,
                 Reverse(it.local_pref),
                 Reverse(it.accepts_own && family == Family::Vpnv4),

@@ -63,7 +63,7 @@ impl<'a> Follower<'a> {
                 let import_terms = Some((map.settings_version, map.quarantine.clone()));
                 let former = std::mem::replace(&mut last_facts, facts.clone());
                 if std::mem::replace(&mut imported_by, import_terms) != imported_by
-                    || facts.may_change_any_route(&former, config)
+                    || facts.differs_in_waiting(&former)
                 {
                     self.monitor().handle_new_import();
                 } else if facts.may_differ_in_roas(&former) {

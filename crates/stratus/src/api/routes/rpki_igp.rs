@@ -86,7 +86,7 @@ pub(crate) struct Igp {
     pub(crate) locations: Vec<Location>,
     /// The IGP's route to the next hop that was asked for.
     pub(crate) route: Option<String>,
-    /// Whether paths by that next hop are weighed.
+    /// False if that next hop is tracked and unreachable, so that its paths lose to all others.
     pub(crate) usable: Option<bool>,
 }
 
@@ -233,8 +233,7 @@ fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<
         facts.cost_summary().cloned().unwrap_or_default(),
         facts.igp_prefixes(),
     );
-    let partial =
-        "a BGP-LS peer has yet to return from the restart, so every next hop counts as reachable";
+    let partial = "a BGP-LS peer has yet to return from the restart, so it is not known which next hops the IGP reaches";
     let reason = summary.frozen.or(facts
         .cost_extent()
         .filter(|&it| it != rib::facts::Extent::Whole)
