@@ -194,8 +194,7 @@ impl Pull<'_> {
         let spans = Vec::from_iter(spans.iter().map_while(|it| it.within(page)));
         let filter = lane.filters.get(lane.now.filter);
         (self.send_chosen(&all, filter, (&spans, past.view.index))).then_some(())?;
-        (spans.into_iter()).for_each(|span| lane.holds.ranges.set(span, lane.now));
-        lane.holds.moved_up_to = LogIndex(0);
+        lane.holds.advance(spans, lane.now);
         Some(page.end)
     }
 }

@@ -400,7 +400,9 @@ impl<F: TableFormat> Table<F> {
             page.undo = [&ends[..], &page.undo, &starts].concat();
             page.undo.sort_by_key(|it| it.index);
         }
-        page.changed = (page.changed).max(if is_whole { self.changed } else { head.base });
+        let told_up_to = if is_whole { self.changed } else { head.base };
+        page.changed = page.changed.max(told_up_to);
+        page.last_withdrawal = page.last_withdrawal.max(told_up_to);
     }
 }
 

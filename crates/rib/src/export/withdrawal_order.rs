@@ -1,0 +1,207 @@
+//! A peer loses no VPN or EVPN route before it has all the routes that the table had when that one was withdrawn (I8).
+//!
+//! A prefix or MAC that moves between PEs changes its route distinguisher, so its two routes may lie anywhere in the table.
+//! One step over the whole table keeps the order by itself, as its announcements come first. Any shorter step over a page
+//! with withdrawals *defers* those. It goes to the peer's *target*, which is the present when the first such step is
+//! taken. The withdrawals follow once every range has reached the target, so a peer keeps a route for two rounds at most.
+//!
+//! The target stands still meanwhile. Otherwise a route that moves twice in one round could be missed in all its places.
+//!
+//! Such steps are seldom shared, so the rule applies only while the peer may lack a replacement (`loc_rib::replacements`).
+//! It does not cover a first table, a refresh, or a range under a former policy or filter, which only a step to the present can leave.
+
+use ids::LogIndex;
+use smallvec::SmallVec;
+
+use super::{
+    cache::Verdict,
+    holds::{Owed, View},
+    pull::{Allowed, Lane, Past, Pull},
+    source::{Extent, Scope},
+    steps::Work,
+};
+use crate::{Position, Span};
+
+/// How the first ranges of one view may move on.
+enum Next {
+    /// By an ordinary step, as none of their routes before this position has been withdrawn.
+    Ordinary(Position),
+    /// To a target, deferring the withdrawals since the view. Those that the view itself has deferred are sent.
+    Deferring(Extent, LogIndex),
+    /// To the present, with the withdrawals that the view has deferred.
+    Completing(Extent),
+    /// Not until all other ranges have reached the target.
+    Waiting,
+}
+
+impl Lane<'_> {
+    /// Whether the peer may lack a route that replaces a withdrawn one.
+    #[inline]
+    fn may_lack_replacement(&self) -> bool {
+        let replaced = self.source.last_replacement();
+        replaced > LogIndex(0)
+            && self.holds.owed == Owed::Nothing
+            && self.holds.skips == 0
+            && replaced > self.holds.ranges.oldest()
+    }
+
+    /// Whether all ranges of a view may be sent their withdrawals up to an index, in one step with their announcements.
+    pub(super) fn may_advance_together(&self, view: View, index: LogIndex) -> bool {
+        let mut others = self.holds.ranges.views().filter(|&it| it != view);
+        !self.may_lack_replacement()
+            || others.all(|it| it.index >= index && !it.defers_withdrawals())
+    }
+
+    /// The indexes of the ranges that defer withdrawals under the present rules.
+    fn targets(&self) -> impl Iterator<Item = LogIndex> {
+        let views = self.holds.ranges.views();
+        let deferring =
+            views.filter(|&it| it.defers_withdrawals() && self.differs_only_in_routes(it));
+        deferring.map(|it| it.index)
+    }
+
+    fn differs_only_in_routes(&self, view: View) -> bool {
+        self.has_present_rules(View {
+            deferred_from: LogIndex(0),
+            ..view
+        })
+    }
+
+    /// `span` begins with a range of the view.
+    fn next_step(&self, past: &Past, span: Span, most_changes: usize) -> Next {
+        let view = past.view;
+        let defers = view.defers_withdrawals();
+        let extent = || (self.source).extent(span, view.complete_at(), past.scope, most_changes);
+        if defers && view.is_stale && past.scope != Scope::Whole {
+            // Its refresh has yet to come, and sends the withdrawals too.
+            return Next::Waiting;
+        }
+        let is_covered = past.scope == Scope::Changed && self.differs_only_in_routes(view);
+        if !is_covered || !self.may_lack_replacement() {
+            return match defers {
+                true => Next::Completing(extent()),
+                false => Next::Ordinary(span.end),
+            };
+        }
+        // Urgent routes lie in one home, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
+        if span.start < Span::URGENT.end && !defers {
+            return Next::Ordinary(span.end.min(Span::URGENT.end));
+        }
+        let oldest = self.holds.ranges.oldest();
+        if defers && oldest < view.index {
+            return Next::Waiting;
+        }
+        let extent = extent();
+        match (self.source).first_withdrawal(Span::new(span.start, extent.end), view.index) {
+            None if defers => Next::Completing(extent),
+            None => Next::Ordinary(extent.end),
+            Some(page) if page > span.start && !defers => Next::Ordinary(page),
+            Some(_) => match self.targets().filter(|&it| it > view.index).min() {
+                Some(target) => Next::Deferring(extent, target),
+                None if self.targets().any(|it| it > oldest) => Next::Waiting,
+                None => Next::Deferring(extent, self.now.index),
+            },
+        }
+    }
+}
+
+impl Pull<'_> {
+    /// Sends the difference between a view and a later one for the first routes that have that view in `within`.
+    /// Returns where the next step may begin, or None if this one must wait for its work.
+    pub(super) fn step(
+        &mut self,
+        lane: &mut Lane<'_>,
+        past: &Past,
+        within: Span,
+        work: Work,
+    ) -> Option<Position> {
+        // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
+        let allowed = Allowed {
+            work,
+            may_encode: self.steps.may_spend(work),
+            may_cut: true,
+        };
+        let defers = past.view.defers_withdrawals();
+        if !defers && !lane.may_lack_replacement() {
+            return self.step_to_present(lane, past, within, allowed);
+        }
+        if !defers && past.is_near && within == Span::ALL && lane.holds.ranges.len() == 1 {
+            let uncut = Allowed {
+                may_cut: false,
+                ..allowed
+            };
+            let end = self.step_to_present(lane, past, within, uncut)?;
+            if end > within.start {
+                return Some(end);
+            }
+        }
+        let Some(first) = lane.holds.ranges.having(past.view, within).next() else {
+            return Some(within.end);
+        };
+        let span = Span::new(first.start, within.end);
+        match lane.next_step(past, span, self.limits.step_changes) {
+            Next::Ordinary(end) => {
+                self.step_to_present(lane, past, Span::new(span.start, end), allowed)
+            }
+            Next::Deferring(extent, target) => {
+                self.step_with_deferral(lane, past, (span.start, extent), Some(target), allowed)
+            }
+            Next::Completing(extent) => {
+                self.step_with_deferral(lane, past, (span.start, extent), None, allowed)
+            }
+            Next::Waiting => Some(within.end),
+        }
+    }
+
+    /// A step that defers its withdrawals and goes to a `target`, or that goes from such a view to the present.
+    fn step_with_deferral(
+        &mut self,
+        lane: &mut Lane<'_>,
+        past: &Past,
+        (
+            start,
+            Extent {
+                mut end, changed, ..
+            },
+        ): (Position, Extent),
+        mut target: Option<LogIndex>,
+        allowed: Allowed,
+    ) -> Option<Position> {
+        let view = past.view;
+        let spans = loop {
+            let spans = lane.holds.ranges.having(view, Span::new(start, end));
+            let spans = SmallVec::<[Span; 2]>::from_iter(spans);
+            // Targets after the last change share one name.
+            let deferring =
+                |target: LogIndex| Scope::Deferring(target.min(changed).max(view.index));
+            let kind = (target.map_or(past.scope, deferring), past.takers(false));
+            let mut step = lane.step(past, kind, &spans, changed);
+            (step.most_bytes, step.is_near) = (self.pace.step_bytes, false);
+            let mut verdict = self.steps.cached(&step);
+            if verdict.is_none() && allowed.may_encode {
+                verdict = self.steps.encode(&step, allowed.work);
+            }
+            self.tally.is_cut_short |= verdict.is_none();
+            match verdict? {
+                Verdict::Cut(at) => end = at,
+                Verdict::Wait(_) => return Some(end),
+                // This node has shed values of the target, which a standby may still have. Both know the present.
+                shed if !shed.is_exact() && target.is_some_and(|it| it < changed) => target = None,
+                encoded => {
+                    let is_sent = self.send(&encoded, step.filtering);
+                    assert!(is_sent, "it was encoded for this peer's own filter");
+                    break spans;
+                }
+            }
+        };
+        #[cfg(test)]
+        self.steps.targets_sent.extend(target);
+        let to = target.map_or(lane.now, |index| View {
+            index,
+            deferred_from: view.index,
+            ..lane.now
+        });
+        lane.holds.advance(spans, to);
+        Some(end)
+    }
+}
