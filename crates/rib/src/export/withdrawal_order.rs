@@ -34,6 +34,16 @@ enum Next {
     Waiting,
 }
 
+impl Next {
+    fn end(&self) -> Option<Position> {
+        match self {
+            Next::Ordinary(end) => Some(*end),
+            Next::Deferring(extent, _) | Next::Completing(extent) => Some(extent.end),
+            Next::Waiting => None,
+        }
+    }
+}
+
 impl Lane<'_> {
     /// Whether the peer may lack a route that replaces a withdrawn one.
     #[inline]
@@ -67,7 +77,14 @@ impl Lane<'_> {
         })
     }
 
-    /// `span` begins with a range of the view.
+    #[inline]
+    fn must_keep_order(&self, past: &Past) -> bool {
+        self.may_lack_replacement()
+            && past.scope == Scope::Changed
+            && self.differs_only_in_routes(past.view)
+    }
+
+    /// For a view that must keep the order, or defers withdrawals already. `span` begins with one of its ranges.
     fn next_step(&self, past: &Past, span: Span, most_changes: usize) -> Next {
         let view = past.view;
         let defers = view.defers_withdrawals();
@@ -76,12 +93,8 @@ impl Lane<'_> {
             // Its refresh has yet to come, and sends the withdrawals too.
             return Next::Waiting;
         }
-        let is_covered = past.scope == Scope::Changed && self.differs_only_in_routes(view);
-        if !is_covered || !self.may_lack_replacement() {
-            return match defers {
-                true => Next::Completing(extent()),
-                false => Next::Ordinary(span.end),
-            };
+        if !self.must_keep_order(past) {
+            return Next::Completing(extent());
         }
         // Urgent routes lie in one home, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
         if span.start < Span::URGENT.end && !defers {
@@ -122,7 +135,7 @@ impl Pull<'_> {
             may_cut: true,
         };
         let defers = past.view.defers_withdrawals();
-        if !defers && !lane.may_lack_replacement() {
+        if !defers && !lane.must_keep_order(past) {
             return self.step_to_present(lane, past, within, allowed);
         }
         if !defers && past.is_near && within == Span::ALL && lane.holds.ranges.len() == 1 {
@@ -139,7 +152,12 @@ impl Pull<'_> {
             return Some(within.end);
         };
         let span = Span::new(first.start, within.end);
-        match lane.next_step(past, span, self.limits.step_changes) {
+        let next = lane.next_step(past, span, self.limits.step_changes);
+        self.note_scan(
+            lane,
+            Span::new(span.start, next.end().unwrap_or(span.start + 1)),
+        );
+        match next {
             Next::Ordinary(end) => {
                 self.step_to_present(lane, past, Span::new(span.start, end), allowed)
             }

@@ -1,8 +1,8 @@
 //! Each page's index from route targets to homes, by which a filter finds its routes (RFC 4684).
 //!
 //! A route lies in the home of the lowest target with which it appeared, and may have others. The index covers the
-//! present values, with their fallbacks. Old values need none, as the undo log leads to them. It may name too much, and
-//! is made afresh whenever it has doubled. It never has many more entries than its page has rows (I9).
+//! present values, with their fallbacks, and those since it was last made afresh, which it is whenever it has doubled.
+//! It may name too much, but never has many more entries than its page has rows (I9).
 
 use arrayvec::ArrayVec;
 use hashbrown::HashSet;
@@ -38,6 +38,8 @@ pub(super) struct Targets {
     entries: Vec<(u64, Home)>,
     /// How many there were when it was last made afresh.
     needed: usize,
+    /// It covers the values of all indexes from here on.
+    pub(super) covers_from: LogIndex,
 }
 
 impl Targets {
@@ -47,12 +49,16 @@ impl Targets {
         }
     }
 
-    fn of(mut entries: Vec<(u64, Home)>) -> Targets {
+    fn of(mut entries: Vec<(u64, Home)>, covers_from: LogIndex) -> Targets {
         entries.sort_unstable();
         entries.dedup();
         entries.shrink_to_fit();
         let needed = entries.len();
-        Targets { entries, needed }
+        Targets {
+            entries,
+            needed,
+            covers_from,
+        }
     }
 
     /// Some come more than once.
@@ -133,12 +139,13 @@ impl<F: TableFormat> Page<F> {
                 }
             }
         }
-        self.targets = Targets::of(entries.into_iter().collect());
+        self.targets = Targets::of(entries.into_iter().collect(), self.changed);
     }
 
     /// Follows the rows that have moved here from `old`.
     pub(super) fn take_targets(&mut self, old: &mut Page<F>) {
         self.targets.entries.extend(&old.targets.entries);
+        self.targets.covers_from = self.targets.covers_from.max(old.targets.covers_from);
         for page in [self, old] {
             let mut entries = std::mem::take(&mut page.targets.entries);
             if !entries.is_empty() {
@@ -154,7 +161,7 @@ impl<F: TableFormat> Page<F> {
             if entries.len() > 4 * (page.len() + MOST_TARGETS) {
                 entries.iter_mut().for_each(|it| it.0 = ANY);
             }
-            page.targets = Targets::of(entries);
+            page.targets = Targets::of(entries, page.targets.covers_from);
         }
     }
 
@@ -162,6 +169,12 @@ impl<F: TableFormat> Page<F> {
     #[inline]
     pub(crate) fn may_have(&self, filter: &TargetFilter) -> bool {
         self.targets.homes(filter).next().is_some()
+    }
+
+    /// False if none had one at an index either. That reads no undo entry.
+    #[inline]
+    pub(crate) fn may_have_had(&self, filter: &TargetFilter, index: LogIndex) -> bool {
+        index < self.targets.covers_from || self.may_have(filter)
     }
 
     /// Like a whole [`Page::diff`], but it leaves out most unchanged routes that have no target in `filter`.

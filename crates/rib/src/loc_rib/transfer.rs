@@ -403,6 +403,7 @@ impl<F: TableFormat> Table<F> {
         let told_up_to = if is_whole { self.changed } else { head.base };
         page.changed = page.changed.max(told_up_to);
         page.last_withdrawal = page.last_withdrawal.max(told_up_to);
+        page.targets.covers_from = page.targets.covers_from.max(told_up_to);
     }
 }
 
