@@ -99,10 +99,20 @@ fn slot_moves(map: &Map, layout: &Layout, balance: Balance) -> Vec<Move> {
     let owners = layout.slot_owners(map, balance);
     let mut slots: Vec<_> = map.slots.iter().zip(owners).zip(0..).collect();
     slots.retain(|((slot, _), _)| map.tenure(slot.owner).is_some());
-    // The slots in most danger get the first turns to be copied.
-    slots
-        .sort_by_key(|((slot, _), _)| slot.copies().filter(|&copy| layout.is_active(copy)).count());
     let mut budget = Budget::left_in(map);
+    // The slots in most danger get the first turns to be copied. Among those the owners alternate,
+    // as each sends one copy at a time to a joiner.
+    let mut turns = budget.sending.clone();
+    slots.sort_by_cached_key(|&((slot, owner), _)| {
+        let joins = steps(slot, owner, layout)
+            .into_iter()
+            .filter(|(step, _)| *step == Step::Join)
+            .count();
+        let turn = turns.entry(slot.owner).or_default();
+        *turn += joins;
+        let copies = slot.copies().filter(|&copy| layout.is_active(copy)).count();
+        (copies, if joins > 0 { *turn } else { 0 })
+    });
     let mut moves = Vec::new();
     for ((slot, owner), number) in slots {
         for (step, node) in steps(slot, owner, layout) {

@@ -23,6 +23,8 @@ pub(super) struct ReadingMeter {
     mark: Option<Mark>,
     /// Rises while its output is backed up, and falls four times as fast while it is not.
     full_for: Duration,
+    /// The peer has been slow since it was last level. While export is slower still, such a peer looks prompt.
+    pub(super) has_caused_backlog: bool,
 }
 
 /// Output that is being timed.
@@ -39,12 +41,13 @@ impl ReadingMeter {
             verdict: replica.reading,
             full_for: 2 * SLOW_AFTER * u32::from(replica.reading == Reading::Steady),
             mark: Some(Mark::at(replica.written, now)),
+            has_caused_backlog: false,
         }
     }
 
     /// Whether it needs no review while all output is acknowledged.
     pub(super) fn is_at_rest(&self) -> bool {
-        self.full_for.is_zero()
+        self.full_for.is_zero() && !self.has_caused_backlog
     }
 
     /// `stalls` is TCP's count of them.
@@ -85,6 +88,8 @@ impl ReadingMeter {
         if self.verdict == Reading::Prompt && self.full_for >= SLOW_AFTER {
             self.verdict = Reading::Steady;
         }
+        self.has_caused_backlog = matches!(self.verdict, Reading::Steady | Reading::Slow)
+            || self.has_caused_backlog && !fsm.proposed().holds().is_level();
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));
         }

@@ -99,6 +99,12 @@ impl<T> BySlot<T> {
         self.all[usize::from(slot.0)].take().map(|item| *item)
     }
 
+    pub(super) fn keys(&self) -> impl Iterator<Item = SlotId> {
+        (0..SLOTS as u16)
+            .map(SlotId)
+            .filter(|&slot| self.get(slot).is_some())
+    }
+
     pub(super) fn values(&self) -> impl Iterator<Item = &T> {
         self.all.iter().flat_map(Option::as_deref)
     }

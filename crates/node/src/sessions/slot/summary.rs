@@ -5,14 +5,14 @@
 //! that have been awake are compared with their last digest.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use rib::{Holds, Pin, PolicyVersion};
+use rib::{Holds, PolicyVersion};
 
 use super::contact::Contact;
-use crate::bus::messages::Reading;
+use crate::bus::messages::NamedPins;
 use crate::sessions::session::Digest;
 use crate::sessions::usage::SlotUsage;
 use crate::stream::Place;
@@ -20,8 +20,8 @@ use crate::stream::Place;
 #[derive(Default)]
 pub(super) struct Summary {
     pub(super) usage: OnceCell<SlotUsage>,
-    /// The views that they name, each pin with the best of its readers.
-    pub(super) named: OnceCell<(BTreeMap<Pin, Reading>, BTreeSet<PolicyVersion>)>,
+    /// The views that they name.
+    pub(super) named: OnceCell<(NamedPins, BTreeSet<PolicyVersion>)>,
     pub(super) places: OnceCell<Vec<Place>>,
     pub(super) patience: OnceCell<Option<Duration>>,
     pub(super) contact: OnceCell<Contact>,
