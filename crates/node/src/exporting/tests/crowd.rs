@@ -1,0 +1,135 @@
+//! What a crowd of peers that are behind costs a node, counted in pins.
+
+use std::net::Ipv4Addr;
+
+use bgp::{AsPath, Attributes, Prefix};
+use cluster::Epoch;
+use config::{Config, Role};
+use rib::{BatchWriter, DecisionWriter, Holds, Path};
+
+use super::super::*;
+use super::ipv4;
+use crate::bus::messages::{Holdings, Reading};
+use crate::bus::{Input, Message};
+
+/// What one node may have to pin for its sessions, with a tenth to spare.
+const MOST_PINS: usize = 54_000;
+const PEERS: usize = 1000;
+const ROUTES: u32 = 100_000;
+
+/// A node whose peers each ask for more once in a round.
+struct Crowd {
+    stage: Exporting,
+    bus: Bus,
+    now: Instant,
+    index: u64,
+    /// None while the peer's want is out.
+    peers: Vec<Option<Holds>>,
+    held: Vec<Holds>,
+}
+
+impl Crowd {
+    fn in_their_first_table() -> Crowd {
+        let config = Config::parse(
+            "router = { asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }
+            peer = [{ address = '198.19.0.0/16', group = 'clients' }]
+            group.clients = { role = 'client' }
+            memory = { budget_mib = 768 }",
+        );
+        let bus = Bus::new(Threads::new(1));
+        let mut crowd = Crowd {
+            stage: Exporting::new(&bus.threads),
+            bus,
+            now: Instant::now(),
+            index: 0,
+            peers: vec![Some(Holds::default()); PEERS],
+            held: vec![Holds::default(); PEERS],
+        };
+        crowd.announce(0..ROUTES);
+        let view = View::lone(config.unwrap());
+        crowd.stage.follow(&view, &mut crowd.bus, crowd.now);
+        crowd
+    }
+
+    /// Each route has an origin of its own, and a new MED.
+    fn announce(&mut self, numbers: impl Iterator<Item = u32>) {
+        let (source, mut batch) = (IpAddr::from([192, 0, 2, 2]), BatchWriter::default());
+        self.index += 1;
+        for number in numbers {
+            let attrs = Attributes {
+                as_path: AsPath::sequence([1 + number]),
+                med: Some(self.index as u32),
+                ..Attributes::new(source)
+            };
+            let path = Path {
+                source,
+                role: Role::Client,
+                attrs: &attrs.to_bytes(),
+            };
+            let prefix = Prefix::from(IpAddr::from(Ipv4Addr::from_bits(20 << 24 | number)));
+            batch.announce(prefix, DecisionWriter::default().single(path));
+        }
+        let mut table = self.stage.loc_rib.write();
+        (table.apply(LogIndex(self.index), &batch.take(), |_| true)).unwrap();
+    }
+
+    /// So many scattered routes change, and a second later every peer is served once. Returns their pins.
+    fn round(&mut self, changes: u32) -> usize {
+        let first = self.index as u32 * changes;
+        self.announce((first..first + changes).map(|number| number % ROUTES));
+        self.now += Duration::from_secs(1);
+        let pins = self.held.iter().flat_map(Holds::pins);
+        let pins = BTreeMap::from_iter(pins.map(|pin| (pin, Reading::Steady)));
+        let holdings = Holdings {
+            generation: 1,
+            floor: LogIndex(self.index - 1),
+            pins: [(None, pins.into_iter().collect())].into(),
+            ..Holdings::default()
+        };
+        self.tell(ToExporting::Holdings(0, Box::new(holdings)));
+        self.stage.tick(&mut self.bus, self.now);
+        for number in 0..PEERS {
+            if let Some(holds) = self.peers[number].take() {
+                self.tell(ToExporting::Want(Box::new(Want {
+                    slot: SlotId(0),
+                    epoch: Epoch(1),
+                    session: SessionId(number as u64),
+                    peer: Ipv4Addr::from_bits(0xc613_0001 + number as u32).into(),
+                    dialect: ipv4(),
+                    holds,
+                    number: self.index,
+                })));
+            }
+        }
+        while self.stage.step(&mut self.bus, self.now) == Some(self.now) {}
+        for envelope in self.bus.handovers[0].envelopes.drain(..) {
+            if let Message::Sessions(Input::Message(ToSessions::Offer(offer))) = envelope.message {
+                let number = offer.session.0 as usize;
+                self.held[number] = offer.holds.expect("its old values are kept");
+                self.peers[number] = Some(self.held[number].clone());
+            }
+        }
+        assert!(!self.held.iter().any(Holds::has_first_table));
+        self.held.iter().map(|holds| holds.pins().count()).sum()
+    }
+
+    fn tell(&mut self, message: ToExporting) {
+        self.stage.handle(message, &mut self.bus, self.now);
+    }
+}
+
+/// Bug 1780.
+#[test]
+fn a_trickle_that_overtakes_a_thousand_first_tables_stays_within_the_nodes_ranges() {
+    let mut crowd = Crowd::in_their_first_table();
+    let most = (0..30).map(|_| crowd.round(8)).max().unwrap();
+    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+}
+
+/// Bug 1781. Churn is too fast to overtake, but gives each offer another view.
+#[test]
+fn the_backlogs_of_a_thousand_peers_under_churn_stay_within_the_nodes_ranges() {
+    let mut crowd = Crowd::in_their_first_table();
+    let most = (0..80).map(|_| crowd.round(600)).max().unwrap();
+    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+}
