@@ -101,7 +101,7 @@ impl Lane<'_> {
             return Next::Ordinary(span.end.min(Span::URGENT.end));
         }
         let oldest = self.holds.ranges.oldest();
-        if defers && oldest < view.index {
+        if view.waits_for(oldest) {
             return Next::Waiting;
         }
         let extent = extent();
