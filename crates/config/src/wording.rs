@@ -13,7 +13,7 @@ const MESSAGES: [(&str, &str, Option<&str>); 22] = [
     ("invalid type: sequence", "this value is a list", None),
     ("invalid type: map", "this section or table does not belong here", Some("check its name; each peer, node and term begins with [[double brackets]], and all else with single ones")),
     ("invalid value: integer", "this number is out of range", None),
-    ("unknown key `not_imported", "a statement that may filter or change routes was not imported", Some("make up for it in a policy's terms, or decide to do without it, and then delete this line")),
+    ("unknown key `not_imported", "a statement that may change routes, peers or authentication was not imported", Some("make up for it, or decide to do without it, and then delete this line")),
     ("unknown variant", "this is not one of the choices", None),
     ("wanted ", "this is not one of the choices", Some("write one of the words that docs/configuration.md lists for it, in quotes")),
     ("invalid IPv4 address", "this is not an IPv4 address", Some("write it like \"192.0.2.1\"")),

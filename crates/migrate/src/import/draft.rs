@@ -8,18 +8,16 @@ use ipnet::IpNet;
 use toml::Value;
 
 use super::condition::Condition;
-use super::note::Note;
+use super::note::{Note, UNUSED};
 use super::policy::{Action, Term, pruned};
 
 pub(super) const MISREAD: &str = "the old router has a fault by which this can match other routes than it says; Stratus does what it says";
 /// The policy for what BIRD drops unasked.
 pub(super) const BIRD_DEFAULTS: &str = "bird-defaults";
-pub(super) const OWN_BFD: &str =
-    "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus also counts the routes that import policy rejects; raise it by those";
-pub(super) const SOFT_LIMIT: &str =
-    "a limit of Stratus's ends the session, so this one is left out";
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
+pub(super) const NO_INSTANCES: &str =
+    "Stratus has no VRFs, views or logical systems, so all of this instance is left out";
 pub(super) const ONE_AS: &str =
     "Stratus has one AS for all peers, so this session comes up only once the peer expects that";
 pub(super) const ORIGINATES: &str =
@@ -277,7 +275,7 @@ impl Draft {
     pub(super) fn note_unused(&mut self) {
         for (what, line) in std::mem::take(&mut self.defined) {
             if !self.used.contains(&what) {
-                self.note(line, &what, "no BGP peer uses it");
+                self.note(line, &what, UNUSED);
             }
         }
     }

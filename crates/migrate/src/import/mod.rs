@@ -3,6 +3,7 @@
 //! Each reader works out what every neighbour really has, after inheritance and with that router's
 //! defaults, and puts it into a `draft`. The draft then finds again what the peers of a group share.
 //! Nothing is guessed: a statement is translated exactly, is known to need no translation, or is listed.
+//! One that is listed bars the file, unless it is known not to change its meaning.
 //! That goes for the parts outside BGP too: only those that a reader knows by name count as unrelated.
 
 mod bird;
@@ -37,7 +38,12 @@ impl Vendor {
         let of_line = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
             ["router", "bgp", ..] => Some(Vendor::Frr),
             ["protocol" | "template", "bgp", ..] => Some(Vendor::Bird),
-            ["protocols", "{", ..] | ["set", "protocols", ..] => Some(Vendor::Junos),
+            ["protocols", "{", ..]
+            | [
+                "set",
+                "protocols" | "logical-systems" | "routing-instances",
+                ..,
+            ] => Some(Vendor::Junos),
             _ => None,
         };
         without_mark(text).lines().find_map(of_line)

@@ -12,6 +12,43 @@ const BEFORE_SECRETS: [&str; 7] = [
 ];
 const MOST_WORDS: usize = 30;
 
+pub(super) const SPARES_ROUTES: &str =
+    "there is no translation for this; see whether docs/configuration.md has a key for it";
+pub(super) const UNUSED: &str = "no BGP peer uses it";
+pub(super) const NOT_BGP: &str = "this part has nothing to do with BGP";
+pub(super) const GROUP_IS_LISTED: &str = "this group is not applied, and its statements are listed";
+pub(super) const SHUT_RANGE: &str = "this range is left out, as it is shut down";
+pub(super) const NO_REMOTE_AS: &str = "this peer is left out, as it has no `remote-as`";
+/// A family that it does have gets a note of its own.
+pub(super) const NO_FAMILY_LEFT: &str =
+    "this peer is left out, as it has no address family that Stratus carries";
+pub(super) const OWN_BFD: &str =
+    "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
+pub(super) const LOGGED_LIMIT: &str =
+    "this limit only warns, and one of Stratus's ends the session, so it is left out";
+pub(super) const SETS_IN_MASKS: &str = "this is imported, but to BIRD an AS_SET can stand for several items or none, and to Stratus it is one";
+pub(super) const WRAPS_AROUND: &str =
+    "this is imported, but below 0 BIRD wraps around to the highest values, and Stratus stops at 0";
+pub(super) const LAST_PRIVATE_AS: &str =
+    "FRR counts AS 65535 as private, and Stratus only those of RFC 6996";
+
+/// The only reasons that do not bar the file. With these the same peers, as strictly authenticated, get the same routes.
+/// The last three are translations that differ only for a deprecated or reserved value, or an underflow.
+const REMARKS: [&str; 12] = [
+    SPARES_ROUTES,
+    UNUSED,
+    NOT_BGP,
+    GROUP_IS_LISTED,
+    SHUT_RANGE,
+    NO_REMOTE_AS,
+    NO_FAMILY_LEFT,
+    OWN_BFD,
+    LOGGED_LIMIT,
+    SETS_IN_MASKS,
+    WRAPS_AROUND,
+    LAST_PRIVATE_AS,
+];
+
 /// A statement that was not translated.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Note {
@@ -34,6 +71,11 @@ impl std::fmt::Display for Note {
 }
 
 impl Note {
+    /// Whether the result may mean something else than the old configuration, so that somebody must decide.
+    pub(super) fn changes_meaning(&self) -> bool {
+        !REMARKS.iter().any(|it| self.reason.starts_with(it))
+    }
+
     pub(super) fn new(line: usize, statement: &str, reason: &str) -> Note {
         let mut shown = Vec::new();
         for word in statement.split_whitespace().take(MOST_WORDS) {

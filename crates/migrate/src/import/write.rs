@@ -8,10 +8,9 @@ use toml::{Table, Value};
 
 use super::Identity;
 use super::condition::Condition;
-use super::draft::{Draft, Neighbor};
-use super::note::Note;
+use super::draft::{Draft, NO_INSTANCES, Neighbor};
+use super::note::{NO_FAMILY_LEFT, Note, SHUT_RANGE};
 use super::policy::{Action, Term};
-use super::unknown::bars_the_file;
 
 const HEADING: &str = "\
 # Imported by `stratus import`. Add [steering] and the nodes, and run `stratus config check`.
@@ -21,6 +20,15 @@ const HEADING: &str = "\
 
 /// Returns the text, and how many peers it has.
 pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(String, usize)> {
+    if draft.neighbors.is_empty()
+        && let Some(note) = draft.notes.iter().find(|it| it.reason == NO_INSTANCES)
+    {
+        anyhow::bail!(
+            "it has no BGP peer outside VRFs, views and logical systems, and Stratus has none of those; \
+             to import the one of line {}, make that the file's main instance",
+            note.line
+        );
+    }
     let asn = draft
         .asn
         .context("found no BGP configuration with an AS number")?;
@@ -60,7 +68,10 @@ pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(St
     if !disabled.is_empty() {
         text += &format!("disabled_peers = {}\n", strings(&disabled));
     }
-    text += &gaps(draft.notes.iter().filter(|it| bars_the_file(it)));
+    // What a policy lacks bars the file there, if some peer has that policy.
+    let in_policies = BTreeSet::from_iter(draft.gaps.values().flatten());
+    text +=
+        &gaps((draft.notes.iter()).filter(|it| it.changes_meaning() && !in_policies.contains(it)));
     let mut groups = BTreeMap::<String, Vec<&Neighbor>>::new();
     for neighbor in &neighbors {
         let role = || {
@@ -112,9 +123,9 @@ fn usable_neighbors(draft: &mut Draft, addresses: &[IpAddr]) -> Vec<Neighbor> {
         let reason = if !(addresses.iter()).any(|ours| ours.is_ipv4() == it.range.addr().is_ipv4()) {
             "this peer is left out, as Stratus needs an address of its family; give one with --address"
         } else if has_families.is_none_or(Vec::is_empty) {
-            "this peer is left out, as it has no address family that Stratus carries"
+            NO_FAMILY_LEFT
         } else if is_range && it.is_disabled {
-            "this range is left out, as it is shut down"
+            SHUT_RANGE
         } else if !seen.insert(it.range) {
             "a second session with one address is left out"
         } else {

@@ -45,6 +45,9 @@ fn what_is_half_understood_bars_the_file() {
         ("", "router bg 65000"),
         ("", "router bgp"),
         ("", "router bgp 65001"),
+        ("aggregate-address 16.0.0.0/8 as-set", ""),
+        ("address-family ipv4 multicast", ""),
+        ("", "router bgp 65000\nrouter bgp 65001 vrf red"),
         (
             "",
             "bgp as-path access-list A permit 1\nbgp as-path access-list A seq 7 deny 2",
@@ -54,10 +57,8 @@ fn what_is_half_understood_bars_the_file() {
     }
     for (inside, rest) in [
         ("neighbor 10.0.0.1 maximum-prefix 1 80 restart 5 force", ""),
-        ("aggregate-address 16.0.0.0/8 as-set", ""),
-        ("address-family ipv4 multicast", ""),
         ("", "ip protocol bgp route-map M\nrouter babel"),
-        ("", "router bgp 65000\nrouter bgp 65001 vrf red"),
+        ("", "router bgp 65000"),
         (
             "",
             "bgp as-path access-list A seq 7 deny 2\nbgp as-path access-list A permit 1",

@@ -1,6 +1,7 @@
 //! A statement keeps the meaning that it has on the old router, or else it is listed.
 
 mod frr_order;
+mod meaning;
 
 use bgp::{Families, Family};
 
@@ -465,7 +466,6 @@ fn an_unknown_statement_bars_the_file_unless_it_is_known_to_spare_routes() {
     }
     for text in [
         frr(" neighbor 10.9.0.1 capability dynamic", ""),
-        frr(" neighbor 10.9.0.1 weight 7", ""),
         frr(" no bgp fast-external-failover", ""),
         frr("", "rpki\n rpki cache 192.0.2.50 3323 preference 1\nexit"),
         bird("protocol rpki { }", "ipv4;"),
@@ -529,7 +529,12 @@ fn frr_has_no_default_preference_in_an_ebgp_peers_map() {
             "",
             statements,
         );
-        assert_eq!(is_refused(&text), differs, "{text}");
+        let written = result(&text).text;
+        assert_eq!(
+            written.contains("[policy.M]\nnot_imported"),
+            differs,
+            "{text}"
+        );
     }
 }
 

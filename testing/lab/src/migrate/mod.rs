@@ -230,7 +230,7 @@ impl Run<'_> {
         );
         self.expect(
             &import,
-            true,
+            false,
             &[
                 "Peers and ranges: 3. Statements that were not imported: 4.",
                 "counts AS 65535 as private",
@@ -242,9 +242,11 @@ impl Run<'_> {
         self.apply_with_default_route(254)
     }
 
-    /// As the note about `default-originate` advises.
+    /// As the note about `default-originate` advises. The operator does without the rest that bars the file.
     fn apply_with_default_route(&self, next_hop: u8) -> Result<()> {
         let imported = fs::read_to_string(self.folder().join("imported.toml"))?;
+        let lines = imported.split_inclusive('\n');
+        let imported = String::from_iter(lines.filter(|it| !it.starts_with("not_imported")));
         let entry = format!("address = \"{}\"\n", address(CUSTOMER));
         let edited = format!("{entry}default_originate.next_hops = ['198.18.0.{next_hop}']\n");
         self.rig.configure_text(&imported.replace(&entry, &edited))

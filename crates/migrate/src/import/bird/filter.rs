@@ -6,6 +6,7 @@
 use super::expression::{Scope, Tokens, cut, has_med, inside, note_overlap};
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
+use crate::import::note::WRAPS_AROUND;
 use crate::import::policy::{Action, Term, pruned};
 use crate::import::tokens::{DEEPEST, enclosed, text};
 
@@ -156,8 +157,7 @@ impl<'a> Filter<'_, 'a> {
             .values()
             .any(|it| it.as_str().is_some_and(|it| it.starts_with('-')))
         {
-            let reason = "this is imported, but below 0 BIRD wraps around to the highest values, and Stratus stops at 0";
-            self.draft.note(tokens[0].line, &text(tokens), reason);
+            self.draft.note(tokens[0].line, &text(tokens), WRAPS_AROUND);
         }
         // Arithmetic on a missing MED is an error, at which BIRD rejects the route.
         let is_arithmetic = term.edits.get("med").is_some_and(toml::Value::is_str);

@@ -11,11 +11,12 @@ use bgp::Family;
 use super::condition::Condition;
 use super::draft::{
     COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS,
-    ORIGINATES, OWN_BFD, SOFT_LIMIT, range,
+    ORIGINATES, range,
 };
+use super::note::{LOGGED_LIMIT, OWN_BFD};
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
-use super::unknown::{self, COMPUTED_AS, ONE_TABLE};
+use super::unknown::{self, COMPUTED_AS, ONE_TABLE, OTHER_AUTHENTICATION};
 use expression::{Function, Scope, Tokens};
 
 const SIGNS: [&str; 27] = [
@@ -52,7 +53,7 @@ const NEEDLESS: [&str; 21] = [
 #[rustfmt::skip]
 const HARMLESS: &[&str] = &[
     "protocol rpki", "template rpki", "protocol bmp", "protocol mrt", "router id", "attribute", "eval", "thread", "cli", "mpls domain",
-    "graceful restart", "long lived", "interface", "onlink", "neighbor", "dynamic name", "authentication", "setkey", "free bind",
+    "graceful restart", "interface", "onlink", "neighbor", "dynamic name", "setkey", "free bind",
     "capabilities", "require ", "min ", "send hold time", "disable after", "base table",
 ];
 
@@ -289,6 +290,7 @@ impl<'a> Reader<'a> {
                 neighbor.set("password", password)
             }
             ["password", ..] => self.note(option, "its value is not in this file; put it in the peer's or the group's `password_file`"),
+            ["authentication", "ao"] | ["keys"] => self.note(option, OTHER_AUTHENTICATION),
             ["bfd", ref mode @ ..] => {
                 neighbor.set("bfd.enabled", mode == ["graceful"] || switch(mode)?);
                 neighbor.set("bfd.graceful", mode == ["graceful"]);
@@ -359,10 +361,9 @@ impl<'a> Reader<'a> {
             let (mut limit, mut filters) = (None, [None, None]);
             for option in options {
                 match option.words()[..] {
-                    ["import" | "receive", "limit", _, .., action]
-                        if ["warn", "block"].contains(&action) =>
-                    {
-                        self.note(option, SOFT_LIMIT)
+                    ["import" | "receive", "limit", _, .., "warn"] => self.note(option, LOGGED_LIMIT),
+                    ["import" | "receive", "limit", _, .., "block"] => {
+                        self.note(option, "this limit drops further routes, and `max_prefixes` would end the session, so it is left out")
                     }
                     [kind @ ("import" | "receive"), "limit", _, ..]
                         if let Some(most) = self.scope.number(&option.head[2..3]) =>

@@ -2,6 +2,7 @@
 
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, Neighbor};
+use crate::import::note::LAST_PRIVATE_AS;
 use crate::import::policy::{Action, Term};
 
 /// FRR keeps what an eBGP peer blackholes inside the AS (RFC 7999), and gives LOCAL_PREF 0 to what
@@ -54,10 +55,7 @@ pub(super) fn note_removals(neighbor: &Neighbor, chain: &[String], draft: &mut D
     if !neighbor.settings.contains_key("remove_private_as") {
         return;
     }
-    draft.note_peer(
-        neighbor,
-        "FRR counts AS 65535 as private, and Stratus only those of RFC 6996",
-    );
+    draft.note_peer(neighbor, LAST_PRIVATE_AS);
     if draft.terms(chain).any(uses_path) {
         draft.note_peer(neighbor, "its outbound filter tests or changes the AS path, from which Stratus removes private numbers only afterwards; check it");
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bgp::Family;
 
-use crate::import::draft::{Draft, NO_FAMILY, Spellings, as_number};
+use crate::import::draft::{Draft, NO_FAMILY, NO_INSTANCES, Spellings, as_number};
 use crate::import::unknown::{self, MIXED_NUMBERS};
 
 /// How the statements and sections begin that have nothing to do with BGP. The last two head `show running-config`.
@@ -20,7 +20,7 @@ const UNRELATED: [&str; 23] = [
 const HARMLESS: &[&str] = &[
     "rpki", "bmp", "key", "accept-lifetime", "send-lifetime", "cryptographic-algorithm", "username", "terminal", "zebra", "fpm",
     "nexthop", "router-id", "segment-routing srv6", "table-map", "distance", "update-delay", "read-quanta", "write-quanta",
-    "bgp update-delay", "bgp route-map delay-timer", "bgp graceful-restart", "bgp long-lived-graceful-restart",
+    "bgp update-delay", "bgp route-map delay-timer", "bgp graceful-restart",
     "bgp fast-external-failover", "bgp fast-convergence", "bgp hard-administrative-reset", "bgp minimum-holdtime",
     "bgp tcp-keepalive", "bgp session-dscp", "bgp input-queue-limit", "bgp output-queue-limit", "bgp network import-check",
     "bgp suppress-duplicates", "bgp default subgroup-pkt-queue-max", "bgp default show-",
@@ -229,10 +229,7 @@ fn next_section<'a>(
             Section::Bgp(Some(Family::Ipv4))
         }
         ["router", "bgp", _, "vrf" | "view", name, ..] if name != "default" => {
-            line.note(
-                draft,
-                "Stratus has no VRFs or views, so all of this instance is left out",
-            );
+            line.note(draft, NO_INSTANCES);
             Section::LeftOut
         }
         // FRR takes abbreviations, and a bare `router bgp` for its only instance.

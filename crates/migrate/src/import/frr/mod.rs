@@ -10,9 +10,10 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, OWN_BFD,
+    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES,
     USUAL_RESTART_TIME, as_number, identifier, range,
 };
+use super::note::{NO_REMOTE_AS, OWN_BFD};
 use super::policy::{Action, Term};
 use super::unknown::LATE_DEFAULT;
 use lines::{Line, Sorted};
@@ -120,10 +121,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
         draft.mark_used("peer-group", group.unwrap_or_default());
         match session.has_asn {
             true => sessions.push(session),
-            false => first.note(
-                &mut draft,
-                "this peer is left out, as it has no `remote-as`",
-            ),
+            false => first.note(&mut draft, NO_REMOTE_AS),
         }
     }
     let external = from_external_peers(&sessions);

@@ -4,16 +4,16 @@ mod as_path;
 mod lines;
 mod policy;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bgp::Family;
 
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, SOFT_LIMIT, as_number,
-    range,
+    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, NO_INSTANCES, Neighbor, ONE_AS, as_number, range,
 };
+use super::note::{GROUP_IS_LISTED, LOGGED_LIMIT, NOT_BGP, OWN_BFD};
 use super::policy::{Action, Term};
-use super::unknown::{self, NO_GROUPS, UNKNOWN};
+use super::unknown::{self, NO_GROUPS, OTHER_AUTHENTICATION, UNKNOWN};
 use lines::Line;
 use policy::Options;
 
@@ -37,7 +37,7 @@ const HARMLESS: &[&str] = &[
     "routing-options bmp", "routing-options validation", "routing-options graceful-restart", "routing-options traceoptions",
     "routing-options route-distinguisher-id", "protocols bfd", "protocols igmp", "protocols mld", "protocols msdp", "protocols lacp",
     "protocols oam", "protocols sflow", "protocols router-advertisement", "access", "accounting-options", "applications",
-    "authentication-", "ipsec-sa", "bmp", "graceful-restart", "tcp-", "ttl", "local-interface", "description",
+    "authentication-algorithm", "bmp", "graceful-restart", "tcp-", "ttl", "local-interface", "description",
 ];
 
 /// A line, and its words after the level that it is at.
@@ -61,7 +61,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
     let lines = lines::lines(&tokens);
     let (mut draft, mut options) = (Draft::default(), Options::default());
     let (mut levels, mut neighbors) = (Levels::new(), Vec::new());
-    let mut restarts = false;
+    let (mut restarts, mut instances) = (false, BTreeSet::new());
     for line in &lines {
         let mut note = |reason| draft.note(line.number, &line.words.join(" "), reason);
         let (level, words) = match &line.words[..] {
@@ -78,19 +78,25 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
             ["protocols", "bgp", words @ ..] => ([None, None], words),
             other => {
                 match other {
-                    ["groups", _, words @ ..] if is_unrelated(words) => {
-                        note("this part of a group has nothing to do with BGP")
-                    }
+                    ["groups", _, words @ ..] if is_unrelated(words) => note(NOT_BGP),
                     ["apply-groups", name]
                         if lines
                             .iter()
                             .any(|it| it.words.starts_with(&["groups", name])) =>
                     {
-                        note("this group is not applied, and its statements are listed")
+                        note(GROUP_IS_LISTED)
                     }
                     ["groups" | "apply-groups", ..] => note(NO_GROUPS),
-                    ["routing-instances" | "logical-systems", ..] => {
-                        note("Stratus has no VRFs or logical systems")
+                    [
+                        kind @ ("routing-instances" | "logical-systems"),
+                        name,
+                        words @ ..,
+                    ] => {
+                        if !is_of_bgp(words) {
+                            note(NOT_BGP)
+                        } else if instances.insert((*kind, *name)) {
+                            note(NO_INSTANCES)
+                        }
                     }
                     ["routing-options", "graceful-restart"] => restarts = true,
                     ["routing-options", "router-id", id] if let Ok(id) = id.parse() => {
@@ -99,7 +105,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
                     ["routing-options", "autonomous-system", asn, options @ ..]
                         if let Some(asn) = as_number(asn) =>
                     {
-                        if !options.is_empty() {
+                        if !matches!(options, [] | ["asdot-notation"]) {
                             note("only the number is imported");
                         }
                         draft.asn = Some(asn);
@@ -159,19 +165,27 @@ fn is_unrelated(words: &[&str]) -> bool {
     )
 }
 
-/// The family that some words begin with, and the rest of them.
+/// Whether a statement of an instance gives it peers, or routes that BGP carries.
+fn is_of_bgp(words: &[&str]) -> bool {
+    let is_sign = |it: &&str| {
+        ["bgp", "route-distinguisher", "apply-groups"].contains(it) || it.starts_with("vrf-")
+    };
+    words.iter().any(is_sign)
+}
+
+/// The family that some words begin with, and the rest of them. `any` is unicast, and multicast besides.
 fn family<'w>(words: &'w [&'w str]) -> Option<(Family, &'w [&'w str])> {
     let (name, len) = match words {
-        ["inet", "unicast", ..] => ("ipv4", 2),
-        ["inet6", "unicast", ..] => ("ipv6", 2),
+        ["inet", "unicast" | "any", ..] => ("ipv4", 2),
+        ["inet6", "unicast" | "any", ..] => ("ipv6", 2),
         ["inet", "labeled-unicast", ..] => ("ipv4-labelled", 2),
         ["inet6", "labeled-unicast", ..] => ("ipv6-labelled", 2),
         ["inet", "flow", ..] => ("ipv4-flowspec", 2),
         ["inet6", "flow", ..] => ("ipv6-flowspec", 2),
         ["inet", "segment-routing-te", ..] => ("ipv4-sr-policy", 2),
         ["inet6", "segment-routing-te", ..] => ("ipv6-sr-policy", 2),
-        ["inet-vpn", "unicast", ..] => ("vpnv4", 2),
-        ["inet6-vpn", "unicast", ..] => ("vpnv6", 2),
+        ["inet-vpn", "unicast" | "any", ..] => ("vpnv4", 2),
+        ["inet6-vpn", "unicast" | "any", ..] => ("vpnv6", 2),
         ["inet-vpn", "flow", ..] => ("vpnv4-flowspec", 2),
         ["inet6-vpn", "flow", ..] => ("vpnv6-flowspec", 2),
         ["inet-mvpn", "signaling", ..] => ("ipv4-mvpn", 2),
@@ -216,6 +230,10 @@ impl<'a> Session<'a> {
             self.neighbor.settings.remove("allowas_in");
         }
         for &(line, words) in settings {
+            if matches!(words, ["family", _, "any", ..]) && family(&words[1..]).is_some() {
+                let reason = "unicast is imported, but `any` has multicast too, which Stratus does not carry";
+                draft.note(line.number, &words[..3].join(" "), reason);
+            }
             let reason = match *words {
                 [key @ ("import" | "export"), _, ..] => {
                     self.chains
@@ -230,6 +248,11 @@ impl<'a> Session<'a> {
                 ["authentication-key", key] if key.contains('\\') => {
                     "the key has an escaped character; put it in the peer's or the group's `password_file`"
                 }
+                ["authentication-key"] => {
+                    "the key has been taken out; put it in the peer's or the group's `password_file`"
+                }
+                ["authentication-key-chain" | "ipsec-sa", ..] => OTHER_AUTHENTICATION,
+                ["graceful-restart", "long-lived", ..] => UNKNOWN,
                 ["family", ..] => match self.family(words, settings) {
                     Ok(()) => continue,
                     Err(reason) => reason,
@@ -261,7 +284,7 @@ impl<'a> Session<'a> {
             ["prefix-limit" | "accepted-prefix-limit", "maximum", _]
                 if !settings.iter().any(is_teardown) =>
             {
-                return Err(SOFT_LIMIT);
+                return Err(LOGGED_LIMIT);
             }
             ["prefix-limit", "maximum", most] => *limit = Some(number(most)?),
             ["accepted-prefix-limit", "maximum", most] => {
@@ -279,6 +302,7 @@ impl<'a> Session<'a> {
             ["loops", times] => self
                 .neighbor
                 .set("allowas_in", number(times)?.saturating_sub(1)),
+            ["graceful-restart", "long-lived", ..] => return Err(UNKNOWN),
             _ => return Err(unknown::reason(options, HARMLESS)),
         }
         Ok(())
