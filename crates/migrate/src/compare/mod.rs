@@ -159,6 +159,11 @@ impl Comparison {
                 let what = "extended communities, of which the dump has none (FRR leaves them out)";
                 self.found.not_compared.insert(what.to_owned());
             }
+            if !ours.is_empty() && theirs.iter().any(|it| it.lacks_next_hop) {
+                let what =
+                    "the next hops that the dump lacks, such as the IPv6 ones of IPv4 routes";
+                self.found.not_compared.insert(what.to_owned());
+            }
             (ours.iter_mut().chain(&mut theirs))
                 .for_each(|it| it.keep_what_dumps_have(has_extended));
         }

@@ -3,9 +3,9 @@
 //! Each entry is made into the UPDATE that would have announced it, so that the one decoder that
 //! nodes use also says what its attributes mean.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{BufRead, Read};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -18,11 +18,15 @@ use super::{Route, Stored, Table};
 
 const HEADER_BYTES: usize = 12;
 const TABLE_DUMP_V2: u16 = 13;
+const ORIGIN: u8 = 1;
+const AS_PATH: u8 = 2;
 const NEXT_HOP: u8 = 3;
 const MP_REACH: u8 = 14;
 const OPTIONAL: u8 = 0x80;
 const TRANSITIVE: u8 = 0x40;
 const EXTENDED_LENGTH: u8 = 0x10;
+/// Lets the decoder read the other attributes of an entry whose next hop it would refuse.
+const STAND_IN: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
 
 /// Reads a file, which may be compressed with gzip. Of several dumps of one family in it, the last counts.
 pub fn read_dump(file: impl Read) -> anyhow::Result<Table> {
@@ -64,6 +68,12 @@ pub fn read_dump(file: impl Read) -> anyhow::Result<Table> {
             .iter()
             .any(|(it, has_routes)| Some(it) == name && !has_routes)
     });
+    for ((key, path_id), (dump, why)) in reader.refused {
+        if dump >= last_dumps[key.family() as usize] {
+            table.families.insert(key.family());
+            table.refused.insert((key, path_id), why);
+        }
+    }
     (table.dump, table.has_unread_routes) = (Some(has_extended), reader.has_unread_routes);
     Ok(table)
 }
@@ -76,6 +86,8 @@ pub struct MrtReader {
     /// The view name of each dump so far, and whether that has any route.
     dumps: Vec<(Vec<u8>, bool)>,
     has_unread_routes: bool,
+    /// The entries that are no valid route, each with the number of its dump and the reason.
+    refused: BTreeMap<(Key, u32), (usize, String)>,
     decoder: Decoder,
 }
 
@@ -142,13 +154,6 @@ impl MrtReader {
         mut body: Reader,
         take: &mut impl FnMut(usize, Key, Stored),
     ) -> Option<()> {
-        let dialect = Dialect {
-            families: Families::UNICAST,
-            extended_next_hop: Families::only(Family::Ipv4),
-            four_byte_as: true,
-            max_message: MAX_EXTENDED_MESSAGE,
-            ..Dialect::default()
-        };
         body.u32()?;
         let prefix = Prefix::read(family, &mut body)?;
         self.dumps.last_mut()?.1 = true;
@@ -157,15 +162,14 @@ impl MrtReader {
             body.u32()?;
             let path_id = if has_ids { body.u32()? } else { 0 };
             let len = body.u16()?;
-            let message = update(prefix, body.bytes(len.into())?)?;
-            let attrs = match self.decoder.decode(&message, &dialect) {
-                Ok(Message::Update(update)) => {
-                    update.announced().next().map(|(attrs, _)| attrs.into())
+            let attrs = match decode(&mut self.decoder, prefix, body.bytes(len.into())?)? {
+                Ok(attrs) => attrs,
+                Err(why) => {
+                    self.refused
+                        .insert((prefix.into(), path_id), (self.dumps.len(), why));
+                    continue;
                 }
-                _ => None,
             };
-            // What the router has made itself may lack a next hop, and so be no BGP route yet.
-            let attrs = attrs.unwrap_or_else(|| Attributes::new([0; 4].into()).to_bytes().into());
             take(
                 self.dumps.len(),
                 prefix.into(),
@@ -194,7 +198,48 @@ fn record<'a>(rest: &mut Reader<'a>) -> Option<(u16, u16, &'a [u8])> {
     ))
 }
 
-fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
+/// An entry's attributes as we store them, or why they are no valid route. None if they are cut short.
+///
+/// Routers leave out the IPv6 next hop of an IPv4 route (RFC 8950), and have none for their own routes.
+/// Such a next hop becomes the unspecified address.
+fn decode(
+    decoder: &mut Decoder,
+    prefix: Prefix,
+    attributes: &[u8],
+) -> Option<Result<Arc<[u8]>, String>> {
+    let dialect = Dialect {
+        families: Families::UNICAST,
+        extended_next_hop: Families::only(Family::Ipv4),
+        four_byte_as: true,
+        max_message: MAX_EXTENDED_MESSAGE,
+        ..Dialect::default()
+    };
+    let (compared, next_hop) = compared_attributes(attributes)?;
+    let mut decode_with =
+        |next_hop: &[u8]| match decoder.decode(&update(prefix, &compared, next_hop), &dialect) {
+            Ok(Message::Update(update)) => {
+                let attrs = update
+                    .announced()
+                    .next()
+                    .map(|(attrs, _)| Arc::<[u8]>::from(attrs));
+                attrs.ok_or_else(|| {
+                    Vec::from_iter(update.faults.iter().map(ToString::to_string)).join("; ")
+                })
+            }
+            _ => Err("its attributes are malformed".to_owned()),
+        };
+    Some(decode_with(next_hop).or_else(|_| {
+        let attrs = decode_with(&STAND_IN.octets())?;
+        let mut attrs = Attributes::parse(&attrs).map_err(|it| it.to_string())?;
+        let ipv6 = next_hop.first_chunk::<16>().map(|&it| IpAddr::from(it));
+        attrs.next_hop = ipv6.unwrap_or(<[u8; 4]>::try_from(next_hop).unwrap_or_default().into());
+        Ok(attrs.to_bytes().into())
+    }))
+}
+
+/// Those that are compared, as an UPDATE has them, and the next hop.
+fn compared_attributes(attributes: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+    let mut is_from_bgp = false;
     let (mut rest, mut kept, mut next_hop) = (Reader::new(attributes), Vec::new(), None);
     while let Some([flags, code]) = rest.array() {
         let len = if flags & EXTENDED_LENGTH == 0 {
@@ -202,6 +247,7 @@ fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
         } else {
             rest.u16()?
         };
+        is_from_bgp |= matches!(code, ORIGIN | AS_PATH);
         match (code, rest.bytes(len.into())?) {
             (NEXT_HOP, value) => next_hop = next_hop.or(Some(value)),
             // It should have only the next hop and its length, but FRR writes all of it.
@@ -209,7 +255,7 @@ fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
                 next_hop = rest.get(..usize::from(*len))
             }
             // Only these are compared. BIRD writes no flags on those that a filter has set.
-            (1 | 2 | 5, value) => put(&mut kept, TRANSITIVE, code, value),
+            (ORIGIN | AS_PATH | 5, value) => put(&mut kept, TRANSITIVE, code, value),
             (4, value) => put(&mut kept, OPTIONAL, code, value),
             // BIRD keeps a list that a filter has emptied.
             (8 | 16 | 32, []) => {}
@@ -217,7 +263,16 @@ fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
             _ => {}
         }
     }
-    let next_hop = next_hop.unwrap_or_default();
+    // BIRD gives its own routes these two only as it sends them.
+    if !is_from_bgp {
+        put(&mut kept, TRANSITIVE, ORIGIN, &[0]);
+        put(&mut kept, TRANSITIVE, AS_PATH, &[]);
+    }
+    Some((kept, next_hop.unwrap_or_default()))
+}
+
+fn update(prefix: Prefix, attributes: &[u8], next_hop: &[u8]) -> Vec<u8> {
+    let mut kept = attributes.to_vec();
     let afi = if prefix.family() == Family::Ipv4 {
         1
     } else {
@@ -228,7 +283,7 @@ fn update(prefix: Prefix, attributes: &[u8]) -> Option<Vec<u8>> {
     put(&mut kept, OPTIONAL, MP_REACH, &reach);
     let [len, all] =
         [kept.len(), bgp::HEADER_LEN + 4 + kept.len()].map(|it| (it as u16).to_be_bytes());
-    Some([&[0xff; 16][..], &all, &[2, 0, 0], &len, &kept].concat())
+    [&[0xff; 16][..], &all, &[2, 0, 0], &len, &kept].concat()
 }
 
 fn put(out: &mut Vec<u8>, flags: u8, code: u8, value: &[u8]) {
@@ -282,6 +337,27 @@ mod tests {
                 .to_string()
                 .contains("via 10.0.0.9")
         );
+    }
+
+    /// Bug 1853.
+    #[test]
+    fn an_entry_keeps_what_it_has_without_a_next_hop_and_is_refused_if_it_is_malformed() {
+        let local_pref = [0x40, 5, 4, 0, 0, 0, 200];
+        for next_hop in [&[][..], &[0x40, NEXT_HOP, 4, 0, 0, 0, 0]] {
+            let file = dump("8.0.0.0/8", &[&local_pref, next_hop].concat());
+            let (key, paths) = read_dump(&file[..]).unwrap().paths.pop_first().unwrap();
+            assert_eq!(
+                Attributes::parse(&paths[0].attrs).unwrap().local_pref,
+                Some(200)
+            );
+            assert!(Route::of(&key, &paths[0]).unwrap().lacks_next_hop);
+        }
+        let file = dump(
+            "8.0.0.0/8",
+            &[0xc0, 8, 1, 0, 0x40, NEXT_HOP, 4, 10, 0, 0, 9],
+        );
+        let table = read_dump(&file[..]).unwrap();
+        assert_eq!((table.paths.len(), table.refused.len()), (0, 1));
     }
 
     /// Bugs 1630 and 1602.

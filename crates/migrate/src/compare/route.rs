@@ -6,6 +6,7 @@ use bgp::{Attributes, Key};
 use config::DEFAULT_LOCAL_PREF;
 use serde::{Deserialize, Serialize};
 
+const NEXT_HOP: &str = "the next hop";
 pub(super) const NLRI_FIELDS: &str = "the rest of the NLRI";
 
 /// One path to a prefix.
@@ -30,6 +31,9 @@ pub struct Route {
     other_attributes: Vec<OtherAttribute>,
     #[serde(skip)]
     pub(super) may_be_clients: bool,
+    /// It is from a dump that has left its next hop out.
+    #[serde(skip)]
+    pub(super) lacks_next_hop: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +69,7 @@ impl Route {
             prefix: key.to_string(),
             from: path.from,
             may_be_clients: path.may_be_clients,
+            lacks_next_hop: path.from.is_some() && attrs.next_hop.is_unspecified(),
             next_hop: attrs.next_hop,
             as_path: attrs.as_path.to_string(),
             origin: attrs.origin.to_string(),
@@ -138,7 +143,8 @@ impl Route {
     /// Each attribute in which `theirs` differs: its name, and a phrase with both values.
     pub(super) fn differences(&self, theirs: &Route) -> Vec<(&'static str, String)> {
         let pairs = self.attributes().into_iter().zip(theirs.attributes());
-        let differing = pairs.filter(|(ours, theirs)| ours != theirs);
+        let is_known = |name| name != NEXT_HOP || !theirs.lacks_next_hop;
+        let differing = pairs.filter(|(ours, theirs)| ours != theirs && is_known(ours.0));
         let phrase = |((name, ours), (_, theirs))| {
             (name, format!("{name} is {ours} here and {theirs} there"))
         };
@@ -156,7 +162,7 @@ impl Route {
             .iter()
             .map(|it| format!("{}={}", it.code, it.value));
         [
-            ("the next hop", self.next_hop.to_string()),
+            (NEXT_HOP, self.next_hop.to_string()),
             (
                 "the AS path",
                 format!("[{}]", with_sorted_sets(&self.as_path)),
@@ -204,6 +210,9 @@ impl std::fmt::Display for Route {
         if let Some(source) = self.from.or(self.originator_id.map(IpAddr::V4)) {
             write!(f, " from {source}")?;
         }
-        write!(f, " via {} [{}]", self.next_hop, self.as_path)
+        if !self.lacks_next_hop {
+            write!(f, " via {}", self.next_hop)?;
+        }
+        write!(f, " [{}]", self.as_path)
     }
 }
