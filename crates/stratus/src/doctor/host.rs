@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::Mac;
 
 use super::check::{Check, Outcome};
+use super::forwarding;
 use super::segment::Segment;
 
 /// What a node has found.
@@ -39,11 +40,6 @@ impl Host {
                 return host;
             }
         };
-        if config.steering.mode != Mode::Routed {
-            forwarding(config, node)
-                .into_iter()
-                .for_each(|fault| note(Err(fault)));
-        }
         let doors = if nodes.is_some() {
             config.doors()
         } else {
@@ -62,6 +58,15 @@ impl Host {
                     "{rival}, which is no node, answers for {door}; take the address off that machine, or turn its proxy ARP off"
                 )));
             }
+        }
+        if config.steering.mode != Mode::Routed {
+            let (index, addresses) = (segment.interface.index, &config.router.addresses);
+            (host.checks).extend(forwarding::examine(
+                &node.name,
+                &node.interface,
+                index,
+                addresses,
+            ));
         }
         for address in &config.router.addresses {
             let is_alike = |other: IpAddr| other.is_ipv4() == address.is_ipv4();
@@ -104,32 +109,6 @@ fn kernel(config: &Config) -> Result<String, String> {
             "this machine's kernel owns {address}, and would reset the peers' connections; remove it with `ip address del`, as Stratus answers for it by itself"
         )),
     }
-}
-
-/// A kernel that forwards would send every packet for the service address back to the router.
-fn forwarding(config: &Config, node: &Node) -> Vec<String> {
-    let interface = &node.interface;
-    let settings = config
-        .router
-        .addresses
-        .iter()
-        .flat_map(|address| match address {
-            IpAddr::V4(_) => vec![format!("net/ipv4/conf/{interface}/forwarding")],
-            // An interface's own `forwarding` does not decide it. Since Linux 6.17, `force_forwarding` can.
-            IpAddr::V6(_) => vec![
-                "net/ipv6/conf/all/forwarding".to_owned(),
-                format!("net/ipv6/conf/{interface}/force_forwarding"),
-            ],
-        });
-    let is_on = |setting: &String| {
-        std::fs::read_to_string(format!("/proc/sys/{setting}")).is_ok_and(|it| it.trim() != "0")
-    };
-    let fault = |setting| {
-        format!(
-            "its kernel forwards what comes in on {interface}, so peers' packets are doubled; run `sysctl {setting}=0`"
-        )
-    };
-    settings.filter(is_on).map(fault).collect()
 }
 
 fn gateway(

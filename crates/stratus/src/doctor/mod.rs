@@ -4,6 +4,7 @@
 //! (`api/nodes/doctor.rs`). Both send real frames, through a `segment` socket of their own.
 
 mod check;
+mod forwarding;
 mod host;
 mod segment;
 

@@ -6,7 +6,7 @@
 //! of a process that crashed are removed by the next.
 
 use std::{
-    io::{self, Read},
+    io,
     net::IpAddr,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
@@ -18,6 +18,7 @@ use tracing::error;
 use wire::Mac;
 
 use crate::{
+    netlink::{self, ask, attributes, put_attribute},
     reactor::{Mailbox, Reactor},
     spawn, sys,
 };
@@ -29,8 +30,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const INHERITED_FOR: Duration = Duration::from_secs(20);
 /// The attribute that says who has made an entry, and a number that no routing daemon has registered.
 const MARK: (u16, &[u8]) = (12, &[179]);
-/// The lengths of `nlmsghdr` and `ndmsg`.
-const HEADER: usize = 16;
+/// The length of `ndmsg`.
 const NEIGHBOUR: usize = 12;
 
 pub(crate) type Pins = Vec<(IpAddr, Mac)>;
@@ -83,8 +83,7 @@ fn needs_check(pins: &Pins, outcome: &io::Result<()>) -> bool {
 
 /// Makes these, and no others, our entries on an interface.
 fn set(interface: i32, pins: &[(IpAddr, Mac)]) -> io::Result<()> {
-    let route = Some(libc::NETLINK_ROUTE.into());
-    let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, route)?;
+    let socket = netlink::open()?;
     let mut missing = Vec::from(pins);
     for entry in ask(
         &socket,
@@ -131,27 +130,20 @@ fn encode(interface: i32, address: IpAddr, mac: Mac) -> Vec<u8> {
         (libc::NDA_LLADDR, &mac.0),
         MARK,
     ] {
-        entry.extend(
-            [4 + value.len() as u16, kind]
-                .map(u16::to_ne_bytes)
-                .as_flattened(),
-        );
-        entry.extend(value);
-        entry.resize(entry.len().next_multiple_of(4), 0);
+        put_attribute(&mut entry, kind, value);
     }
     entry
 }
 
 /// The address and MAC of a permanent entry of this interface, and whether it is ours.
 fn permanent(entry: &[u8], interface: i32) -> Option<(IpAddr, Mac, bool)> {
-    let (head, mut rest) = entry.split_at_checked(NEIGHBOUR)?;
+    let (head, rest) = entry.split_at_checked(NEIGHBOUR)?;
     if head[4..8] != interface.to_ne_bytes() || head[8..10] != libc::NUD_PERMANENT.to_ne_bytes() {
         return None;
     }
     let (mut address, mut mac, mut is_ours) = (None, None, false);
-    while let [a, b, c, d, ..] = *rest {
-        let len = usize::from(u16::from_ne_bytes([a, b]));
-        match (u16::from_ne_bytes([c, d]), rest.get(4..len)?) {
+    for attribute in attributes(rest) {
+        match attribute {
             (libc::NDA_DST, value) => {
                 let ipv4 = <[u8; 4]>::try_from(value).map(IpAddr::from);
                 address = ipv4.or(<[u8; 16]>::try_from(value).map(IpAddr::from)).ok();
@@ -159,33 +151,8 @@ fn permanent(entry: &[u8], interface: i32) -> Option<(IpAddr, Mac, bool)> {
             (libc::NDA_LLADDR, value) => mac = value.try_into().ok().map(Mac),
             other => is_ours |= other == MARK,
         }
-        rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
     }
     Some((address?, mac?, is_ours))
-}
-
-/// Makes one request of the kernel, and returns the bodies of its answers.
-fn ask(mut socket: &Socket, kind: u16, flags: i32, body: &[u8]) -> io::Result<Vec<Vec<u8>>> {
-    let len = ((HEADER + body.len()) as u32).to_ne_bytes();
-    let words = [kind, (flags | libc::NLM_F_REQUEST) as u16].map(u16::to_ne_bytes);
-    socket.send(&[&len, words.as_flattened(), &[0; 8], body].concat())?;
-    let (mut answers, mut buffer) = (Vec::new(), vec![0; 32 << 10]);
-    loop {
-        let received = socket.read(&mut buffer)?;
-        let mut rest = &buffer[..received];
-        while let [a, b, c, d, e, f, ..] = *rest {
-            let len = u32::from_ne_bytes([a, b, c, d]) as usize;
-            let body = rest.get(HEADER..len).ok_or(io::ErrorKind::InvalidData)?;
-            if let libc::NLMSG_DONE | libc::NLMSG_ERROR = u16::from_ne_bytes([e, f]).into() {
-                return match body.first_chunk().map_or(0, |&it| i32::from_ne_bytes(it)) {
-                    0 => Ok(answers),
-                    error => Err(io::Error::from_raw_os_error(-error)),
-                };
-            }
-            answers.push(body.to_vec());
-            rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
-        }
-    }
 }
 
 #[cfg(test)]
