@@ -391,6 +391,8 @@ pub enum Effect {
     Down(SlotLife, String),
     /// An error that is no flap, such as the end of a connection that was not established.
     Failed(String),
+    /// A connection that was not established has ended without telling of a fault: in a collision, or with no NOTIFICATION.
+    Abandoned(String),
     /// Its session has lost its connection, and waits for the peer to restart.
     Restarting(String),
     /// That wait has ended, and the session of that life with it.
@@ -403,7 +405,7 @@ impl Effect {
         match self {
             Effect::Down(_, reason) | Effect::NotBack(_, reason) => Some(reason),
             Effect::Failed(reason) | Effect::Restarting(reason) => Some(reason),
-            Effect::None | Effect::Up(_) => None,
+            Effect::None | Effect::Up(_) | Effect::Abandoned(_) => None,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use bgp::{Cease, Notification};
 use cluster::Map;
 use config::{Peer, Verdict};
 use rib::LogIndex;
@@ -24,6 +25,12 @@ pub(crate) struct Recorder {
     pub(crate) endings: std::collections::VecDeque<(rib::SessionId, bmp::Ending)>,
     /// When the table's newest change was which. They turn a view into a lag.
     marks: Vec<(LogIndex, Instant)>,
+}
+
+/// Whether the journal's `reason` for a connection's end is a NOTIFICATION, and not that of a collision (RFC 4271 section 6.8).
+fn names_a_fault(reason: &str) -> bool {
+    let notification = (reason.strip_prefix("sent ")).or(reason.strip_prefix("received "));
+    notification.is_some_and(|it| !it.contains(&Notification::cease(Cease::Collision).to_string()))
 }
 
 impl Recorder {
@@ -121,10 +128,11 @@ impl Recorder {
         self.counters.sessions_ended += u64::from(last_state == LastState::Established);
         let (text, effect) = if last_state == LastState::Opening {
             tracing::info!(%peer, "session not established: {reason}");
-            (
-                format!("session not established: {reason}"),
-                Effect::Failed(reason),
-            )
+            let text = format!("session not established: {reason}");
+            match names_a_fault(&reason) {
+                true => (text, Effect::Failed(reason)),
+                false => (text, Effect::Abandoned(reason)),
+            }
         } else {
             tracing::warn!(%peer, "session ended: {reason}");
             let text = format!("session ended: {reason}");

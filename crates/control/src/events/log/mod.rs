@@ -31,7 +31,7 @@ const PEERS: usize = 8192;
 const MOMENT: Duration = Duration::from_nanos(1);
 const RECORDS_PER_REPORT: usize = 1024;
 /// Twice what a node keeps. A copy gets so long only if its sender's events come faster than it is made.
-const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 2 * PEERS + FLAP_RECORDS);
+const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 3 * PEERS + FLAP_RECORDS);
 
 /// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
 pub type Versions = BTreeMap<u64, u64>;
@@ -49,6 +49,8 @@ pub struct EventLog {
     sessions: BTreeMap<Stamp, (u64, Arc<Record>)>,
     arrivals: u64,
     last_errors: Newest<IpAddr>,
+    /// Apart from the errors, as a peer that has been refused often resets every further connection.
+    last_abandoned: Newest<IpAddr>,
     /// Whether each peer has a session, in each life of its slot.
     last_states: Newest<(IpAddr, SlotLife)>,
     last_flaps: Flaps,
@@ -179,6 +181,7 @@ impl EventLog {
             sessions: BTreeMap::new(),
             arrivals: 0,
             last_errors: Newest::new(),
+            last_abandoned: Newest::new(),
             last_states: Newest::new(),
             last_flaps: Flaps(Newest::new()),
             facts: None,
@@ -263,6 +266,8 @@ impl EventLog {
         if let Some(peer) = event.peer {
             if effect.error().is_some() {
                 self.last_errors.offer(peer, &record, &mut self.kept);
+            } else if let Effect::Abandoned(_) = effect {
+                self.last_abandoned.offer(peer, &record, &mut self.kept);
             }
             if let Effect::Up(life) | Effect::Down(life, _) | Effect::NotBack(life, _) = effect {
                 self.last_states
@@ -290,6 +295,7 @@ impl EventLog {
             dropped.for_each(|(_, (_, it))| self.kept.release(&it));
         }
         self.last_errors.trim(PEERS, &mut self.kept);
+        self.last_abandoned.trim(PEERS, &mut self.kept);
         self.last_states.trim(PEERS, &mut self.kept);
         self.last_flaps.0.trim(FLAP_RECORDS, &mut self.kept);
     }
@@ -301,6 +307,7 @@ impl EventLog {
             .last_errors
             .0
             .values()
+            .chain(self.last_abandoned.0.values())
             .chain(self.last_states.0.values())
             .chain(self.last_flaps.0.0.values());
         lists.map(|(_, it)| it).chain(last).chain(&self.facts)
@@ -367,20 +374,39 @@ impl EventLog {
         records.into_iter().filter_map(tell).collect()
     }
 
-    /// Why the peer's last session ended, on whichever node.
+    /// A connection that was merely abandoned counts only for a peer that has had neither a session nor an error.
+    fn last_failure(&self, peer: IpAddr) -> Option<(&Event, &Effect)> {
+        let abandoned = || {
+            let mut states = self.last_states.0.range((peer, SlotLife::default())..);
+            let has_had_session = states.next().is_some_and(|(key, _)| key.0 == peer);
+            self.last_abandoned
+                .0
+                .get(&peer)
+                .filter(|_| !has_had_session)
+        };
+        self.last_errors.0.get(&peer).or_else(abandoned)?.event()
+    }
+
+    /// Why the peer's last session or connection ended, on whichever node.
     pub fn last_error(&self, peer: IpAddr) -> Option<String> {
-        let (_, effect) = self.last_errors.0.get(&peer)?.event()?;
-        effect.error().map(str::to_owned)
+        match self.last_failure(peer)?.1 {
+            Effect::Abandoned(reason) => Some(reason.clone()),
+            effect => effect.error().map(str::to_owned),
+        }
     }
 
     /// When that was, in milliseconds since 1970.
     pub fn last_error_time_ms(&self, peer: IpAddr) -> Option<u64> {
-        Some(self.last_errors.0.get(&peer)?.event()?.0.time_ms)
+        Some(self.last_failure(peer)?.0.time_ms)
     }
 
     /// The peers that have a last error.
     pub fn peers_with_errors(&self) -> Vec<IpAddr> {
-        self.last_errors.0.keys().copied().collect()
+        let abandoned = self.last_abandoned.0.keys();
+        let only = abandoned.filter(|&&it| {
+            !self.last_errors.0.contains_key(&it) && self.last_failure(it).is_some()
+        });
+        self.last_errors.0.keys().chain(only).copied().collect()
     }
 
     /// The sessions whose end nobody has noted.
