@@ -184,6 +184,17 @@ impl Config {
         self.edit_disabled_peers(|peers| peers.insert(peer, message.to_owned()))
     }
 
+    /// This configuration with these `peers` disabled as they are in `other`, also those that it does not configure.
+    pub fn with_peers_disabled_as_in(
+        &self,
+        other: &Config,
+        peers: &[IpAddr],
+    ) -> Result<Config, Error> {
+        let mut kept = other.router.disabled_peers.clone();
+        kept.retain(|peer, _| peers.contains(peer));
+        self.edit_disabled_peers(|peers| peers.append(&mut kept))
+    }
+
     /// This configuration with `peer` let up again.
     pub fn with_peer_enabled(&self, peer: IpAddr) -> Result<Config, Error> {
         self.edit_disabled_peers(|peers| peers.remove(&peer))

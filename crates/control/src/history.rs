@@ -4,7 +4,7 @@
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use cluster::Settings;
@@ -12,11 +12,17 @@ use config::Config;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::authorship::Edits;
+
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
 const KEPT_BYTES: usize = 4 << 20;
 /// Enough for the largest cluster to be replaced four times.
 const KEPT_FORMER_NODES: usize = 64;
+/// Beyond so many held peers, those that have been enabled again are forgotten.
+const KEPT_HELD_PEERS: usize = 1024;
+/// The comment of `peer disable`, before the address.
+pub const DISABLED_PEER: &str = "disabled peer ";
 
 /// A version of the configuration.
 #[allow(missing_docs)]
@@ -95,6 +101,13 @@ pub struct History {
     former: Vec<(String, SocketAddr)>,
     /// An earlier release drops this, and may have dropped those too.
     has_all_former: bool,
+    /// Who changed which settings.
+    #[serde(skip_serializing_if = "Edits::is_empty")]
+    pub edits: Edits,
+    /// The peers that were last disabled by the command, and not by a file. One stays here after `peer enable`,
+    /// as that can be rolled back. An earlier release did not write this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    held_peers: Option<BTreeSet<IpAddr>>,
 }
 
 impl History {
@@ -168,7 +181,35 @@ impl History {
             repeats: Vec::new(),
             former: self.former.clone(),
             has_all_former: self.has_all_former,
+            edits: self.edits.clone(),
+            held_peers: Some(self.held_peers()),
         }
+    }
+
+    /// The peers that no file enables while they are disabled.
+    pub(crate) fn held_peers(&self) -> BTreeSet<IpAddr> {
+        self.held_peers.clone().unwrap_or_else(|| {
+            let earlier = self.earlier.iter().map(|it| &it.0.comment);
+            let comments = earlier.chain([&self.comment]);
+            let named = comments.filter_map(|it| it.strip_prefix(DISABLED_PEER)?.parse().ok());
+            named.collect()
+        })
+    }
+
+    /// Notes that `peer disable` has named this peer.
+    pub(crate) fn hold(&mut self, peer: IpAddr, new: &Config) {
+        let held = self.held_peers.get_or_insert_default();
+        if held.len() >= KEPT_HELD_PEERS {
+            held.retain(|it| new.router.disabled_peers.contains_key(it));
+        }
+        held.insert(peer);
+    }
+
+    /// The peers that a file disables are that file's to enable.
+    pub(crate) fn note_disabled_by_file(&mut self, old: &Config, new: &Config) {
+        let [was, is] = [old, new].map(|it| &it.router.disabled_peers);
+        (self.held_peers.get_or_insert_default())
+            .retain(|it| was.contains_key(it) || !is.contains_key(it));
     }
 
     /// The same for a version that keeps the text, as a confirmation does. It takes no room from the way back.
@@ -381,6 +422,7 @@ mod tests {
                 assert_eq!(config.nodes.len(), if version < 8 { 4 } else { 3 });
             }
             assert_eq!(former_nodes(saved)[0].0, "n3", "{name}");
+            assert_eq!(history.held_peers(), [[198, 19, 0, 9].into()].into());
         }
     }
 

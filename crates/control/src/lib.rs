@@ -4,6 +4,7 @@
 //! Whether a node may be drained or stopped is decided in `cluster`, as the log is applied.
 
 pub mod addresses;
+pub mod authorship;
 pub mod events;
 pub mod forecast;
 pub mod history;

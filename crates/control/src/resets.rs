@@ -87,6 +87,18 @@ impl Tally {
     }
 }
 
+/// Notes which of the peers that `diff` resets have none of the `sessions`. A range counts with its narrower entries.
+pub fn note_idle(diff: &mut Diff, sessions: &BTreeSet<IpAddr>) {
+    let is_idle = |it: &IpNet| {
+        sessions
+            .range(it.network()..=it.broadcast())
+            .next()
+            .is_none()
+    };
+    let listed = diff.resets.iter().map(|it| it.peers);
+    diff.without_session = listed.filter(is_idle).collect();
+}
+
 /// The difference for a change that cannot wait for the owners of the sessions.
 pub fn diff_without_asking(old: &Config, new: &Config) -> Diff {
     let mut diff = Config::diff(old, new);

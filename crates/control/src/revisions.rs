@@ -4,15 +4,16 @@
 //! they cannot quietly undo a change that came a moment, or a week, before.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::Settings;
-use config::Config;
+use config::{Change, Config};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::authorship::{File, Origin, Undone};
 use crate::history::{Entry, History, Revision};
 
 const LONGEST_COMMENT: usize = 200;
@@ -51,7 +52,13 @@ pub struct Proposal {
     /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_time_s: Option<u64>,
-    /// Overwrite whatever has changed since.
+    /// The file that the text was read from. The text is then refused if it undoes a change that the file has never had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<File>,
+    /// Accept such a text all the same, as its author has named the version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_undo: bool,
+    /// Overwrite whatever has changed since. Disabled peers stay disabled.
     #[serde(default)]
     pub force: bool,
     /// Roll the change back unless it is confirmed within so many seconds.
@@ -74,6 +81,20 @@ impl Proposal {
     /// Whether it is a compare-and-swap, which any later revision fails.
     pub fn is_exact(&self) -> bool {
         self.if_revision.is_some() && self.if_version.is_none()
+    }
+
+    /// The file that must not undo others' changes.
+    pub fn guarded_file(&self) -> Option<&File> {
+        (self.file.as_ref())
+            .filter(|_| !self.force && !self.may_undo && matches!(self.source, Source::Text(_)))
+    }
+
+    /// Where the change comes from.
+    pub fn origin(&self) -> Origin {
+        match self.source {
+            Source::Text(_) => Origin::of_text(self.file.as_ref()),
+            Source::Version(_) => Origin::Command,
+        }
     }
 
     /// Has it refused only if the configuration is no longer what it was at `revision`.
@@ -131,6 +152,16 @@ pub const USUAL: Terms = Terms::Usual {
     is_rollback: false,
     start_together: false,
 };
+
+/// Who makes a change, and by which means.
+pub struct Authorship {
+    /// None for the cluster itself.
+    pub by: Option<String>,
+    /// A file, a program or a command.
+    pub origin: Origin,
+    /// The peer that `peer disable` names.
+    pub holds: Option<IpAddr>,
+}
 
 /// The configuration in force, parsed once.
 pub struct Running {
@@ -276,6 +307,38 @@ impl Running {
         Ok(())
     }
 
+    /// Refuses a file that would undo these changes.
+    pub fn require_none_undone(&self, undone: &[Undone]) -> Result<(), Refused> {
+        if undone.is_empty() {
+            return Ok(());
+        }
+        Err(Refused::Conflict(format!(
+            "nothing was changed, as this file would undo what was changed elsewhere: {}. Copy that \
+             into the file, or if you mean all that `stratus config diff` shows, add --if-revision {}",
+            Vec::from_iter(undone.iter().map(Undone::to_string)).join("; "),
+            self.history.current(self.version).revision
+        )))
+    }
+
+    /// The peers that `peer disable` keeps down.
+    pub fn held_peers(&self) -> Vec<IpAddr> {
+        let held = self.history.held_peers().into_iter();
+        held.filter(|it| self.config.router.disabled_peers.contains_key(it))
+            .collect()
+    }
+
+    /// Those of them that stay down although `new`, from `source`, does not list them. Besides `peer enable`,
+    /// only a rollback of that very `peer disable`, as the last change, lets one up.
+    pub fn kept_disabled(&self, source: &Source, new: &Config) -> Vec<IpAddr> {
+        let last = || self.history.before_last_change(self.config.text());
+        if matches!(*source, Source::Version(to) if to.is_none() || to == last()) {
+            return Vec::new();
+        }
+        let mut kept = self.held_peers();
+        kept.retain(|it| !new.router.disabled_peers.contains_key(it));
+        kept
+    }
+
     /// Checks a proposal that leads to `new`, and says what kind of change it is.
     pub fn terms(&self, asked: &Proposal, new: &Config) -> Result<Terms, Refused> {
         let from_file = matches!(asked.source, Source::Text(_));
@@ -338,21 +401,26 @@ impl Running {
         Ok(())
     }
 
-    /// What the log is to hold once `new` has replaced this, and the new revision.
+    /// What the log is to hold once `new`, with its `changes`, has replaced this. Also the new revision, and the last edit.
     pub fn successor(
         &self,
-        new: &Config,
+        (new, changes): (&Config, &[Change]),
         terms: Terms,
         entry: Entry,
-        by: Option<String>,
-    ) -> (Settings, String) {
+        Authorship { by, origin, holds }: Authorship,
+    ) -> (Settings, String, Option<String>) {
         let text = self.config.text();
         let mut history = match text == new.text() {
             true => self.history.after_repeat(self.version, entry),
             false => self.history.after(self.version, text, entry),
         };
         history.note_nodes(&self.config, new);
-        history.by = by;
+        history.by = by.clone();
+        match holds {
+            Some(peer) => history.hold(peer, new),
+            None if origin != Origin::Command => history.note_disabled_by_file(&self.config, new),
+            None => {}
+        }
         match terms {
             Terms::Usual {
                 confirm_within_s,
@@ -368,11 +436,16 @@ impl Running {
             Terms::Forced => {}
         }
         let revision = history.current(self.version + 1).revision;
+        // Whoever asked for the timer may try the same file again.
+        if !history.has_timed_out {
+            history.edits.add(revision.clone(), by, origin, changes);
+        }
+        let last_edit = history.edits.last();
         let settings = Settings {
             history: history.encode(),
             ..node::settings_after(&self.settings, &self.config, new)
         };
-        (settings, revision)
+        (settings, revision, last_edit)
     }
 }
 

@@ -18,7 +18,12 @@ fn with_policy(name: &str) -> String {
 
 fn commit(old: &Running, text: &str, terms: Terms) -> Running {
     let new = Config::parse(text).unwrap();
-    let (settings, _) = old.successor(&new, terms, Entry::at(APPLIED_S), None);
+    let authorship = Authorship {
+        by: None,
+        origin: Origin::Api,
+        holds: None,
+    };
+    let (settings, ..) = old.successor((&new, &[]), terms, Entry::at(APPLIED_S), authorship);
     Running::new(old.version + 1, settings.into(), old.first_seen).unwrap()
 }
 

@@ -11,6 +11,7 @@ use node::observe::{HoldDownInfo, SessionInfo};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use control::authorship::{File, Undone};
 pub(crate) use control::events::Event;
 pub(crate) use control::history::Revision;
 pub(crate) use control::nodes::{Cluster, Node, tolerance};
@@ -400,4 +401,13 @@ pub(crate) struct Outcome {
     /// In a rollback: the nodes that keep their addresses, as they do not listen on that version's.
     #[serde(default)]
     pub(crate) kept_addresses: Vec<String>,
+    /// The peers that stay down until `peer enable`, although the file or version does not list them.
+    #[serde(default)]
+    pub(crate) kept_disabled: Vec<IpAddr>,
+    /// In a dry run of a `file`: the newest changes by others that it would undo, for which it is refused.
+    #[serde(default)]
+    pub(crate) undoes: Vec<Undone>,
+    /// The last revision that changed a setting, for a file's `has_edit`.
+    #[serde(default)]
+    pub(crate) last_edit: Option<String>,
 }

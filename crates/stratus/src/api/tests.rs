@@ -3,6 +3,7 @@
 mod addresses;
 mod answers;
 mod auditing;
+mod authors;
 mod current;
 mod disks;
 mod identity;

@@ -106,7 +106,7 @@ pub(super) fn effects(effects: &Effects) -> String {
     let sample = match effects.tried_percent {
         100 => String::new(),
         percent => format!(
-            "There was time to try only {percent}% of the table, and this is about that share.\n"
+            "There was time to try only {percent}% of the table, and this is about that share. `apply` tries all of it.\n"
         ),
     };
     if effects.peers.is_empty() && gained + lost + changed == 0 {

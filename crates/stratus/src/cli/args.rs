@@ -306,13 +306,14 @@ pub(super) struct ChangeOptions {
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     pub(super) confirm_within: Option<u64>,
     /// Refuse if the configuration has changed since this version. Default for a file: the version
-    /// that its last diff or apply noted in FILE.version, or else 1. For a rollback: what this account has seen
+    /// that its last diff or apply noted in FILE.version, or else 1. For a rollback: what this account has seen.
+    /// With this option a file may undo changes that were made elsewhere
     #[arg(long, value_name = "NUMBER")]
     pub(super) if_version: Option<u64>,
     /// The same for a revision from `config history`, which no restore uses again
     #[arg(long, value_name = "REVISION", conflicts_with = "if_version")]
     pub(super) if_revision: Option<String>,
-    /// Overwrite whatever has changed since
+    /// Overwrite whatever has changed since. A peer that `peer disable` has shut down stays so
     #[arg(long, conflicts_with_all = ["if_version", "if_revision"])]
     pub(super) force: bool,
     /// Apply a file even if the table or a peer loses over 10% of its prefixes, and more than ten. Without a number any loss is allowed, and the file is not tried first

@@ -2,6 +2,7 @@
 //!
 //! A file says nothing of the version that it was made from. So `diff` and `apply` note beside it
 //! which version they saw, and the next `apply` asks the cluster to refuse if that has changed.
+//! The note's second line is the last edit that the file has had, which a `diff` alone does not advance.
 //! A rollback and a confirmation do the same with what the operator's account has [`Seen`].
 
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use config::Config;
 use super::args::{ChangeOptions, Connection};
 use super::seen::Seen;
 use super::text;
-use crate::api::model::{Confirmation, NoWait, Outcome, Proposal, Revision, Source};
+use crate::api::model::{Confirmation, File, NoWait, Outcome, Proposal, Revision, Source};
 
 /// Without options, it only asks what would change.
 pub(super) async fn propose_file(
@@ -25,15 +26,18 @@ pub(super) async fn propose_file(
     let noted = std::fs::read_to_string(&note).unwrap_or_default();
     let no_wait = options.as_ref().is_some_and(|it| it.waiting.no_wait);
     let mut proposal = proposal(source, options);
-    if proposal.if_version.is_none() && proposal.if_revision.is_none() {
+    let mut lines = noted.lines().map(str::trim);
+    let (compared, mut has_edit) = (lines.next(), lines.next().map(str::to_owned));
+    proposal.file = Some(File {
+        name: name_of(api, file)?,
+        has_edit: has_edit.clone(),
+    });
+    proposal.may_undo = proposal.if_version.is_some() || proposal.if_revision.is_some();
+    if let Some(compared) = compared.filter(|_| !proposal.may_undo) {
         // The note has a space in place of the revision's dash, so that its first word is the version.
-        match noted.trim().parse() {
+        match compared.parse() {
             Ok(version) => proposal.if_version = Some(version),
-            Err(_) => {
-                if let Some(line) = noted.lines().next() {
-                    proposal.rely_on(line.trim().replace(' ', "-"));
-                }
-            }
+            Err(_) => proposal.rely_on(compared.replace(' ', "-")),
         }
     }
     let outcome = send(api, &mut proposal, no_wait).await?;
@@ -43,7 +47,11 @@ pub(super) async fn propose_file(
         return reported;
     }
     let revision = &outcome.revision;
-    if let Err(error) = std::fs::write(&note, revision.replace('-', " ") + "\n") {
+    if outcome.applied || outcome.diff.changes.is_empty() {
+        has_edit.clone_from(&outcome.last_edit);
+    }
+    let lines = [revision.replace('-', " ")].into_iter().chain(has_edit);
+    if let Err(error) = std::fs::write(&note, String::from_iter(lines.map(|it| it + "\n"))) {
         let note = note.display();
         eprintln!("Cannot write {note}: {error}. Next time, apply with --if-revision {revision}.");
     }
@@ -116,6 +124,19 @@ async fn history(api: &Connection) -> anyhow::Result<Vec<Revision>> {
     api.get("/v1/config/history").fetch().await
 }
 
+/// Tells the file from others, also if its note is lost. Every node has a copy at one path, so those
+/// go by their machine. A job that uses the API from afar may have a new machine for each run.
+fn name_of(api: &Connection, file: &Path) -> anyhow::Result<String> {
+    let path = std::path::absolute(file)?;
+    Ok(match api.credentials {
+        Some(_) => path.display().to_string(),
+        None => {
+            let host = nix::unistd::gethostname()?;
+            format!("{}:{}", host.display(), path.display())
+        }
+    })
+}
+
 fn note_of(file: &Path) -> PathBuf {
     file.with_added_extension("version")
 }
@@ -129,6 +150,8 @@ fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
         if_version: options.if_version.filter(|_| options.if_revision.is_none()),
         if_revision: options.if_revision,
         if_time_s: None,
+        file: None,
+        may_undo: false,
         force: options.force,
         confirm_within_s: options.confirm_within,
         allow_loss_percent: options.allow_loss,

@@ -230,12 +230,15 @@ impl Call<'_> {
     async fn send(self) -> anyhow::Result<Incoming> {
         let api = self.to.api;
         let doubt = doubt(&self.method);
+        let may_preview =
+            self.method == Method::POST && self.path.split('?').next() == Some("/v1/config");
         let exchange = async {
             let (sender, token) = self.to.open(!self.method.is_safe(), self.is_long).await?;
             self.send_by(sender, token).await
         };
         // The node gives up on a change first, and can say why.
         let longest = crate::handle::CHANGE_TIMEOUT * 7 / 6 + api::LONGEST_CHANGE;
+        let longest = longest + api::LONGEST_PREVIEW * u32::from(may_preview);
         let response = timeout(longest, exchange).await;
         response.with_context(|| format!("{api} does not answer{doubt}"))?
     }

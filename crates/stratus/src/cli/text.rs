@@ -528,6 +528,13 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
         let (version, comment) = (unseen.version, &unseen.comment);
         diff += &format!("This file may lack version {version}: {comment}\n");
     }
+    for peer in &outcome.kept_disabled {
+        diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
+    }
+    for undone in &outcome.undoes {
+        let revision = &outcome.revision;
+        diff += &format!("`apply` needs --if-revision {revision}, as it would undo {undone}.\n");
+    }
     diff.extend(outcome.effects.as_ref().map(super::answers::effects));
     if let Some(loss) = outcome
         .effects

@@ -6,8 +6,10 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::Refusal;
 use config::{Config, NewNode};
-use control::revisions::{Terms, USUAL};
+use control::history::DISABLED_PEER;
+use control::revisions::{Authorship, Terms, USUAL};
 
+use super::by_command;
 use super::parsing::aside;
 use crate::api::model::{Force, Outcome, ShutdownMessage};
 use crate::api::{Api, Failure, Reply};
@@ -29,21 +31,13 @@ impl Api {
             Ok(new.ok_or(Refusal::UnknownNode)?)
         };
         let terms = if forced { Terms::Forced } else { USUAL };
-        self.edit_on(terms, comment, remove).await
+        self.edit(terms, (comment, by_command()), remove).await
     }
 
     async fn edit(
         &self,
-        comment: String,
-        edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
-    ) -> Reply<Outcome> {
-        self.edit_on(USUAL, comment, edit).await
-    }
-
-    async fn edit_on(
-        &self,
         terms: Terms,
-        comment: String,
+        (comment, authorship): (String, Authorship),
         edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
     ) -> Reply<Outcome> {
         // A forced removal is the way out of trouble, and waits for no other change.
@@ -56,10 +50,12 @@ impl Api {
         }
         let config = old.config.clone();
         let new = aside(move || edit(&config).map(Config::share)).await??;
-        if new.text() == old.config.text() {
+        // A peer that only a file has disabled is not held yet.
+        let holds_no_more = (authorship.holds).is_none_or(|it| old.held_peers().contains(&it));
+        if new.text() == old.config.text() && holds_no_more {
             return self.keep(&old).await;
         }
-        self.replace(&old, &new, comment, terms).await
+        self.replace(&old, &new, (comment, authorship), terms).await
     }
 }
 
@@ -70,7 +66,10 @@ pub(crate) async fn add_node(
 ) -> Reply<Outcome> {
     let comment = format!("added node {}", node.name);
     let terms = if asked.force { Terms::Forced } else { USUAL };
-    (api.edit_on(terms, comment, move |old| Ok(old.with_node(&node)?))).await
+    (api.edit(terms, (comment, by_command()), move |old| {
+        Ok(old.with_node(&node)?)
+    }))
+    .await
 }
 
 pub(crate) async fn remove_node(
@@ -88,10 +87,24 @@ pub(crate) async fn disable(
     Query(shutdown): Query<ShutdownMessage>,
 ) -> Reply<Outcome> {
     let disable = move |old: &Config| Ok(old.with_peer_disabled(peer, &shutdown.message)?);
-    api.edit(format!("disabled peer {peer}"), disable).await
+    let authorship = Authorship {
+        holds: Some(peer),
+        ..by_command()
+    };
+    api.edit(
+        USUAL,
+        (format!("{DISABLED_PEER}{peer}"), authorship),
+        disable,
+    )
+    .await
 }
 
 pub(crate) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
     let enable = move |old: &Config| Ok(old.with_peer_enabled(peer)?);
-    api.edit(format!("enabled peer {peer}"), enable).await
+    api.edit(
+        USUAL,
+        (format!("enabled peer {peer}"), by_command()),
+        enable,
+    )
+    .await
 }

@@ -12,6 +12,7 @@ pub(super) mod preview;
 pub(super) mod resets;
 pub(super) mod show;
 
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -21,17 +22,18 @@ use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
 use config::{Config, Diff};
 use control::RollbackTimer;
 use control::addresses::{Listening, kept_by_rollback};
+use control::authorship::Origin;
 use control::forecast::SMALL_CHANGE_BYTES;
 use control::resets::diff_without_asking;
-use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
+use control::revisions::{Authorship, Running, Terms, USUAL, printable_comment, require_gateways};
 use futures_util::future::{OptionFuture, join_all};
 use tokio::time::timeout;
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
 use super::configuration::parsing::{Age, aside, read_aside};
-use super::configuration::preview::MOST_LOSS_PERCENT;
-use super::model::{Confirmation, Outcome, Proposal, Revision, Source};
+use super::configuration::preview::{Extent, MOST_LOSS_PERCENT};
+use super::model::{Confirmation, Outcome, Proposal, Revision, Source, Undone};
 use super::questions::Question;
 use super::{Api, Failure, Reply, View, audit, lock, now};
 use crate::clock::history_entry;
@@ -65,7 +67,7 @@ impl Api {
         &self,
         old: &Running,
         new: &Arc<Config>,
-        comment: String,
+        (comment, authorship): (String, Authorship),
         terms: Terms,
     ) -> Reply<Outcome> {
         if new.nodes.is_empty() {
@@ -101,7 +103,8 @@ impl Api {
         (self.prepare_all(new, matches!(terms, Terms::Usual { .. }))).await?;
         let entry = history_entry(comment);
         let time_s = entry.time_s;
-        let (settings, revision) = old.successor(new, terms, entry, audit::caller());
+        let (settings, revision, last_edit) =
+            old.successor((new, &diff.changes), terms, entry, authorship);
         let mut change = Change::Configure {
             settings,
             replaces_version: old.version,
@@ -112,6 +115,7 @@ impl Api {
         let forced = terms.is_forced(&old.config, new);
         let mut outcome = outcome(old, diff, true);
         (outcome.revision, outcome.time_s) = (revision, Some(time_s));
+        outcome.last_edit = last_edit;
         match self.handle.order(change, forced).await? {
             Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback { .. }) => {
                 outcome.unsaved = true
@@ -225,7 +229,8 @@ impl Api {
         let terms = Terms::Rollback {
             has_timed_out: true,
         };
-        self.replace(unconfirmed, &config, comment, terms).await
+        self.replace(unconfirmed, &config, (comment, by_command()), terms)
+            .await
     }
 
     /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
@@ -238,6 +243,47 @@ impl Api {
             current => Err(Refusal::Conflict { current })?,
         }
     }
+}
+
+fn by_command() -> Authorship {
+    Authorship {
+        by: audit::caller(),
+        origin: Origin::Command,
+        holds: None,
+    }
+}
+
+/// `new` with the peers that must stay disabled, and which those are.
+async fn keep_disabled(
+    old: &Running,
+    source: &Source,
+    new: Arc<Config>,
+) -> Result<(Arc<Config>, Vec<IpAddr>), Failure> {
+    let (kept, in_force) = (old.kept_disabled(source, &new), old.config.clone());
+    if kept.is_empty() {
+        return Ok((new, kept));
+    }
+    let edit = move || {
+        let new = new.with_peers_disabled_as_in(&in_force, &kept)?;
+        Ok((new.share(), kept))
+    };
+    aside(edit).await?
+}
+
+/// The changes by others that a file would undo.
+async fn undone_by(
+    asked: &Proposal,
+    old: &Running,
+    new: &Arc<Config>,
+) -> Result<Vec<Undone>, Failure> {
+    let (edits, by) = (&old.history.edits, audit::caller());
+    let Some(file) = (asked.guarded_file()).filter(|it| edits.has_news_for(it, by.as_deref()))
+    else {
+        return Ok(Vec::new());
+    };
+    let both = (old.config.clone(), new.clone());
+    let diff = aside(move || Config::diff(&both.0, &both.1)).await?;
+    Ok(edits.undone_by(file, by.as_deref(), &diff.changes))
 }
 
 fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
@@ -253,6 +299,9 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         not_tried: None,
         overwrites: Vec::new(),
         kept_addresses: Vec::new(),
+        kept_disabled: Vec::new(),
+        undoes: Vec::new(),
+        last_edit: old.history.edits.last(),
     })
 }
 
@@ -304,21 +353,29 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     } else {
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
+    let (new, kept_disabled) = keep_disabled(&old, &asked.source, new).await?;
+    let with_kept = |mut outcome: Json<Outcome>| {
+        (outcome.kept_addresses, outcome.kept_disabled) = (kept_addresses, kept_disabled);
+        outcome
+    };
     if from_file && new.text() == old.config.text() {
         if asked.is_exact() && !asked.dry_run {
             old.require_seen(&asked)?;
         }
-        return match asked.dry_run {
-            true => Ok(outcome(&old, Diff::default(), false)),
-            false => api.keep(&old).await,
-        };
+        return Ok(with_kept(match asked.dry_run {
+            true => outcome(&old, Diff::default(), false),
+            false => api.keep(&old).await?,
+        }));
     }
     if asked.dry_run {
         if from_file {
             require_gateways(&old.config, &new)?;
         }
-        let mut outcome = outcome(&old, api.diff(&old.config, &new).await?, false);
-        outcome.kept_addresses = kept_addresses;
+        let mut outcome = with_kept(outcome(&old, api.diff(&old.config, &new).await?, false));
+        if let Some(file) = asked.guarded_file() {
+            let (edits, by) = (&old.history.edits, audit::caller());
+            outcome.undoes = edits.undone_by(file, by.as_deref(), &outcome.diff.changes);
+        }
         // Nothing suggests that a file is outdated which has the settings in force and names no version.
         let names_a_version = asked.if_version.is_some() || asked.if_revision.is_some();
         if names_a_version || !outcome.diff.changes.is_empty() {
@@ -330,7 +387,10 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         turn.take_if(|_| is_small(&new));
         // A rollback is never refused for its loss.
         let most_loss = if from_file { most_loss } else { 100 };
-        match api.preview([&old.config, &new], most_loss).await {
+        match api
+            .preview([&old.config, &new], most_loss, Extent::Sample)
+            .await
+        {
             Ok(effects) => outcome.effects = effects,
             Err(Failure(_, why)) => outcome.not_tried = Some(why),
         }
@@ -340,6 +400,11 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         api.require_speaking().await?;
     }
     let terms = old.terms(&asked, &new)?;
+    old.require_none_undone(&undone_by(&asked, &old, &new).await?)?;
+    let authorship = Authorship {
+        origin: asked.origin(),
+        ..by_command()
+    };
     let comment = printable_comment(&asked.comment.unwrap_or(comment));
     let mut effects = None;
     if is_tried {
@@ -351,10 +416,12 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             turn = Some(api.reading.turn(from_file).await);
         }
     }
-    let mut outcome = api.replace(&old, &new, comment, terms).await?;
+    let mut outcome = api
+        .replace(&old, &new, (comment, authorship), terms)
+        .await?;
     drop(turn);
-    (outcome.effects, outcome.kept_addresses) = (effects, kept_addresses);
-    Ok(outcome)
+    outcome.effects = effects;
+    Ok(with_kept(outcome))
 }
 
 /// Trying a change takes seconds. A `peer disable` need not wait for that, if a node has room for both.
@@ -369,7 +436,8 @@ pub(super) async fn confirm(
     let old = api.in_force().await?;
     old.check_confirmation(&asked)?;
     let comment = format!("confirmed version {}", old.version);
-    api.replace(&old, &old.config, comment, USUAL).await
+    api.replace(&old, &old.config, (comment, by_command()), USUAL)
+        .await
 }
 
 /// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the

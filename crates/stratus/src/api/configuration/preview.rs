@@ -25,10 +25,31 @@ use crate::api::{Api, Failure, peers};
 pub(crate) const MOST_LOSS_PERCENT: u8 = 10;
 /// So few are no large loss, unless they are all.
 const SMALL_LOSS: u64 = 10;
-/// After this, the shards that have been tried stand for all. They are drawn by a hash of the prefix.
-const PREVIEW_TIME: Duration = Duration::from_secs(15);
+/// After this, a dry run shows the shards that have been tried. They are drawn by a hash of the prefix.
+const SAMPLE_TIME: Duration = Duration::from_secs(15);
+/// A change is tried on the whole table, or else refused.
+pub(crate) const LONGEST_PREVIEW: Duration = Duration::from_secs(300);
 /// So many of each kind are shown.
 const EXAMPLES: usize = 9;
+
+/// How much of the table a preview must cover.
+#[derive(Clone, Copy)]
+pub(crate) enum Extent {
+    Sample,
+    Whole,
+}
+
+impl Extent {
+    /// How long a preview may run that has tried so many shards. One that is too slow to finish so ends early.
+    fn time(self, tried_shards: usize) -> Duration {
+        match self {
+            Extent::Sample => SAMPLE_TIME,
+            Extent::Whole => {
+                SAMPLE_TIME + (LONGEST_PREVIEW - SAMPLE_TIME) * tried_shards as u32 / SHARDS as u32
+            }
+        }
+    }
+}
 
 impl Api {
     /// None if the two configurations alone show that no route can change.
@@ -36,6 +57,7 @@ impl Api {
         &self,
         [old, new]: [&Arc<Config>; 2],
         most_loss_percent: u8,
+        extent: Extent,
     ) -> Result<Option<Effects>, Failure> {
         let both = (old.clone(), new.clone());
         let is_needed =
@@ -104,11 +126,11 @@ impl Api {
             )
         };
         let (mut preview, mut tried) = (aside(begin).await?, 0);
-        let deadline = Instant::now() + PREVIEW_TIME;
+        let began = Instant::now();
         let mut pieces = self.pieces(Table::Received(Whose::All), &map);
         while let Some((piece, shards)) = pieces.recv().await.transpose()? {
             let batch = preview.batch(piece.excerpts, piece.last.as_ref());
-            let mut is_over = false;
+            let (deadline, mut is_over) = (began + extent.time(tried), false);
             (preview, _) = in_slices((preview, batch), |(preview, batch), pause| {
                 is_over = Instant::now() >= deadline;
                 is_over || preview.step(batch, pause)
@@ -123,6 +145,14 @@ impl Api {
             return Err(Failure::unavailable(
                 "the policies are too slow for any part of the table to be tried in time",
             ));
+        }
+        if tried < SHARDS && matches!(extent, Extent::Whole) {
+            return Err(Failure::conflict(format!(
+                "{}% of the table took {} s, and all of it must be tried within {} s",
+                100 * tried / SHARDS,
+                began.elapsed().as_secs(),
+                LONGEST_PREVIEW.as_secs()
+            )));
         }
         let findings = preview.finish();
         if findings.changes_topology && new.learns_igp() {
@@ -141,7 +171,7 @@ impl Api {
         configs: [&Arc<Config>; 2],
         most_percent: u8,
     ) -> Result<Option<Effects>, Failure> {
-        let effects = self.preview(configs, most_percent).await.map_err(|Failure(status, why)| {
+        let effects = self.preview(configs, most_percent, Extent::Whole).await.map_err(|Failure(status, why)| {
             let error = format!(
                 "nothing was changed, as the change could not be tried on the routes: {why}. To go \
                  ahead without that, add --allow-loss"
@@ -302,6 +332,19 @@ mod tests {
             [is_full(3, 1), is_full(3, 0), is_full(2, 2)],
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn a_change_is_tried_to_the_end_or_given_up_early() {
+        let gives_up_at = |whole_s: u64| {
+            let each = Duration::from_secs(whole_s) / SHARDS as u32;
+            let is_late = |&tried: &usize| each * (tried as u32 + 1) > Extent::Whole.time(tried);
+            (0..SHARDS)
+                .find(is_late)
+                .map(|it| Extent::Whole.time(it).as_secs())
+        };
+        assert_eq!([20, 290].map(gives_up_at), [None; 2]);
+        assert!(gives_up_at(600).is_some_and(|it| it < 30));
     }
 
     #[test]

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use cluster::{NodeId, SLOTS};
 use config::{Config, Diff, Reset};
-use control::resets::{Holdings, Tally, add_risks, at_risk_without, tightened, unfit};
+use control::resets::{Holdings, Tally, add_risks, at_risk_without, note_idle, tightened, unfit};
+use futures_util::future::{OptionFuture, join};
 use node::observe::{PeerInfo, Stats};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::parsing::aside;
 use crate::api::questions::{DEAD_NODE_TIMEOUT, Question};
@@ -22,21 +23,31 @@ impl Api {
     pub(crate) async fn diff(&self, old: &Arc<Config>, new: &Arc<Config>) -> Result<Diff, Failure> {
         let both = (old.clone(), new.clone());
         let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
+        let mut peers = None;
         if !tightened(old, new).is_empty() {
-            let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?;
+            let peers = peers.insert(self.all_peers(DEAD_NODE_TIMEOUT).await?);
             (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
             diff.resets.sort_by_key(|reset| reset.peers);
         }
         let imports_anew = old.import_fingerprint() != new.import_fingerprint();
-        if imports_anew || !diff.resets.is_empty() {
-            add_risks(&mut diff, [old, new], imports_anew, self.holdings().await?);
+        if !imports_anew && diff.resets.is_empty() {
+            return Ok(diff);
+        }
+        // No change waits longer for this. Without an answer, any peer may have a session.
+        let ask = (peers.is_none() && !diff.resets.is_empty())
+            .then(|| timeout(DEAD_NODE_TIMEOUT, self.all_peers(Duration::ZERO)));
+        let (holdings, asked) = join(self.holdings(), OptionFuture::from(ask)).await;
+        add_risks(&mut diff, [old, new], imports_anew, holdings?);
+        if let Some(peers) = peers.or_else(|| asked?.ok()?.ok()) {
+            let with_session = peers.iter().filter(|it| it.session.is_some());
+            note_idle(&mut diff, &with_session.map(|it| it.address).collect());
         }
         Ok(diff)
     }
 
     /// Whose sessions may end for memory when that of `peer` does. A slow node does not hold this up for long.
     pub(crate) async fn at_risk_without(&self, config: &Config, peer: IpAddr) -> Vec<Reset> {
-        let holdings = tokio::time::timeout(DEAD_NODE_TIMEOUT, self.holdings()).await;
+        let holdings = timeout(DEAD_NODE_TIMEOUT, self.holdings()).await;
         at_risk_without(config, peer, holdings.ok().and_then(Result::ok).flatten())
     }
 

@@ -62,7 +62,7 @@ pub(crate) enum Cause {
 /// What a change does to routes, found by trying it on all that peers have sent.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Effects {
-    /// The share of the table that there was time for. The numbers are those of that share.
+    /// The share of the table that a dry run had time for. The numbers are those of that share.
     pub(crate) tried_percent: usize,
     /// On the best paths from the reflector's own location.
     pub(crate) table: Effect,

@@ -1,0 +1,36 @@
+# How do several authors share one configuration?
+
+A job that ran `diff` and `apply` deleted another job's peer, and enabled one that had been disabled ([bug 1820](bugs/bug-1820-master-file-undoes-anothers-change.md)).
+The guard was a version number, which `diff` advanced. One operator with one file must notice nothing, and commands that add single peers are to follow.
+
+## Options
+
+These were weighed, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| `diff` no longer advances the number | The manual's way out of a conflict stops working, also for a file into which the other change has been copied. A job with a fresh checkout is always refused. |
+| Refuse if another account has made a change | Two jobs usually share root, or the one token. |
+| Merge three ways | The file would no longer say what runs. The history keeps 20 texts, so twenty added peers lose the base. |
+| An owner for each key, as in Kubernetes | It cannot tell a stale file from one whose author has chosen a new value. |
+| **Marks** | Chosen. |
+
+## Marks
+
+Each change leaves a hash of every key with its earlier value, and of every entry that it adds to a list or takes from one (`control/src/authorship.rs`).
+A file *undoes* a change if its own difference has such a hash the other way round. It answers for the changes since it last equalled the running configuration.
+The cluster knows that moment by the file's path, and the note beside the file knows it too, so either may be lost.
+
+- A third value is the author's own choice, and passes after `diff`. So do two edits of one short array, such as `families`.
+- One's own rollback or `node remove`, and the timer's rollback, protect nothing: applying the mended file again is the usual next step. Those of another account do.
+- A text that a program sends without naming a file is foreign to every file. A command that adds a peer should use that origin, `Origin::Api`.
+- Marks are part of the history, so a new leader, a cold start, a backup and a hand-over have them. Only their order counts, as version numbers are used again. A note from after a backup names no known edit, and so excuses none.
+- 2,000 edits or 32,768 marks are kept, under 1 MB. Older ones become a summary that any change undoes, so forgetting refuses and never overwrites.
+- 4833e38c drops the marks when it writes a history.
+
+## Disabled peers
+
+The history lists the peers that the command disabled, and each file or earlier version gets those added, even with `--force`. They stay in `disabled_peers`, so the nodes, a backup and 4833e38c need nothing new.
+A peer that a file has disabled is still that file's to enable. In an older history, the comments of the kept versions tell which is which.
+
+Releasing a peer once some file lists it was the first idea. But a job that applies what `config show` prints would release it for all other files.
