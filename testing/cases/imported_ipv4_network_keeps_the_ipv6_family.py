@@ -22,7 +22,7 @@ def check(lab):
     return [it for it in found if it.startswith("16.")]
 
 
-new, _ = imported(TEXT)
+new, _ = imported(TEXT, without="network")
 if not new:
     sys.exit(0)
 run(check, new, seconds=60)
