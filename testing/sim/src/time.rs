@@ -19,7 +19,8 @@ pub(crate) const fn seconds(count: u64) -> Duration {
 
 /// What is going to happen. Things due at the same time happen in the order they were added.
 pub(crate) struct EventQueue<T> {
-    items: BTreeMap<(u64, u64), T>,
+    /// Boxed, as the tree moves its entries at every change.
+    items: BTreeMap<(u64, u64), Box<T>>,
     added: u64,
 }
 
@@ -33,14 +34,15 @@ impl<T> EventQueue<T> {
 
     pub(crate) fn add(&mut self, at: Time, item: T) {
         self.added += 1;
-        self.items.insert((at.as_nanos() as u64, self.added), item);
+        let key = (at.as_nanos() as u64, self.added);
+        self.items.insert(key, Box::new(item));
     }
 
     /// The next thing, if it is due by `limit`.
     pub(crate) fn take(&mut self, limit: Time) -> Option<(Time, T)> {
         let next = self.items.first_entry()?;
         let at = Duration::from_nanos(next.key().0);
-        (at <= limit).then(|| (at, next.remove()))
+        (at <= limit).then(|| (at, *next.remove()))
     }
 }
 
