@@ -7,6 +7,9 @@ use crate::time::Dice;
 /// Keeps these throws apart from those of the world and of the script.
 const SALT: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// Only seeds from here on draw the features in which minutes pass or a memory budget fills up.
+pub const LONG_SEEDS: u64 = 10_000_000_000;
+
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Feature {
@@ -34,9 +37,23 @@ pub enum Feature {
     Partial,
     /// With `vpn`, routes have targets, and most peers ask for some, which change (RFC 4684).
     Memberships,
+    /// Peers keep routes through outages of their sites, and of the whole cluster.
+    Outages,
+    /// Most peers run BFD, and one dies.
+    Bfd,
+    /// Under the least memory budget, a peer leaks while clients are stalled.
+    Budget,
 }
 
 impl Feature {
+    /// No lower seed has it.
+    pub fn first_seed(self) -> u64 {
+        match self {
+            Self::Outages | Self::Bfd | Self::Budget => LONG_SEEDS,
+            _ => 0,
+        }
+    }
+
     /// Whether the run of this seed has it. A feature that is added at the end changes no other.
     pub fn is_in(self, seed: u64) -> bool {
         let percent = match self {
@@ -45,10 +62,12 @@ impl Feature {
             // Such a run takes several times as long.
             Self::Sieves => 8,
             Self::Overload => 12,
-            Self::Threads | Self::Memberships => 50,
+            Self::Threads | Self::Memberships | Self::Bfd => 50,
+            Self::Outages => 60,
+            Self::Budget => 15,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
         (0..self as usize).for_each(|_| _ = dice.any());
-        dice.percent(percent)
+        dice.percent(percent) && seed >= self.first_seed()
     }
 }

@@ -3,11 +3,11 @@
 //! The number travels with the route as a large community, so whatever a client or the log holds
 //! says who announced it and when.
 
-use bgp::{AsPath, Attributes, Family, Origin};
+use bgp::{AsPath, Attributes, Family, Origin, Prefix};
 
 use crate::{
     plan::{Profile, Role},
-    reflector,
+    reflector::{self, REFLECTOR},
     time::{Dice, Time},
 };
 
@@ -33,6 +33,13 @@ pub(crate) struct Announcement {
     pub(crate) attributes: Attributes,
     /// The same attributes, for the reference speaker.
     pub(crate) route: reference::Attributes,
+}
+
+impl Announcement {
+    /// Whether import refuses it as a path from `source` to `prefix`.
+    pub(crate) fn is_rejected(&self, source: &Profile, prefix: Prefix) -> bool {
+        REFLECTOR.rejects(&self.route, &reflector::neighbour(source, prefix))
+    }
 }
 
 #[derive(Default)]

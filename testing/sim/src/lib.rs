@@ -36,7 +36,7 @@ use std::{
 };
 
 pub use check::Violation;
-pub use features::Feature;
+pub use features::{Feature, LONG_SEEDS};
 pub use trace::print_trace;
 
 #[global_allocator]

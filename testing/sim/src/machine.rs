@@ -15,7 +15,10 @@ use bytes::Bytes;
 use cluster::{
     Change, Event, Lane, Map, Member, NodeId, Output, Request, Settings, Status, Ticket,
 };
-use node::{BfdOrder, BfdOutput, Handover, Liveness, Threads, UplinkNews, UplinkOrder, Worker};
+use node::{
+    BfdOrder, BfdOutput, Handover, Liveness, Threads, UplinkNews, UplinkOrder, Worker,
+    observe::Stats,
+};
 
 use crate::{
     network::{
@@ -137,6 +140,8 @@ pub(crate) struct Process {
 pub(crate) struct Disk {
     pub(crate) file: Option<Bytes>,
     pub(crate) older: Vec<Bytes>,
+    /// The peers that had routes. Only plans with outages have this file.
+    pub(crate) known_peers: Vec<IpAddr>,
     pub(crate) full: bool,
     /// Saves end in the order they began.
     pub(crate) busy_until: Time,
@@ -230,6 +235,29 @@ impl Machine {
             seed,
         });
         self.post(Input::Carrier(self.carrier));
+        if !self.disk.known_peers.is_empty() {
+            let workers = self.process.iter_mut().flat_map(|it| &mut it.workers);
+            workers.for_each(|it| it.remember_peers(self.disk.known_peers.clone()));
+        }
+    }
+
+    /// Does what the program's peers thread does, with a disk that takes no time.
+    pub(crate) fn save_known_peers(&mut self) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        let running =
+            (process.workers.iter_mut().zip(&process.threads[1..])).filter(|it| !it.1.stopped);
+        for (worker, _) in running {
+            if let Some(peers) = worker.poll_known_peers() {
+                self.disk.known_peers = peers;
+            }
+        }
+    }
+
+    pub(crate) fn stats(&self, now: Time) -> Stats {
+        let workers = self.process.iter().flat_map(|it| &it.workers);
+        Stats::sum(workers.map(|it| it.stats(self.instant(now))))
     }
 
     /// The numbers of these threads.

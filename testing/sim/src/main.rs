@@ -16,7 +16,7 @@ struct Options {
     /// packets, or a list such as `info,stratus_node=debug`.
     #[arg(long, default_value = "info")]
     log: Targets,
-    /// The first seed to run.
+    /// The first seed to run. Those from 10000000000 on may also draw `outages`, `bfd` and `budget`.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Skip the seeds that do not draw all of these features.
@@ -46,7 +46,9 @@ fn main() -> ExitCode {
 
 fn search(options: &Options) -> Vec<Run> {
     let is_wanted = |&seed: &u64| options.with.iter().all(|feature| feature.is_in(seed));
-    let seeds = (options.first..).filter(is_wanted).take(options.count);
+    let firsts = options.with.iter().map(|feature| feature.first_seed());
+    let first = firsts.fold(options.first, u64::max);
+    let seeds = (first..).filter(is_wanted).take(options.count);
     let began = Instant::now();
     let runs = run_all(&seeds.collect::<Vec<_>>(), options.threads, |run| {
         if run.violation.is_some() {

@@ -12,10 +12,12 @@ use bgp::{Family, Prefix};
 
 use crate::{
     backbone::Extras,
-    features::Feature,
+    check::memory::BUDGET_MIB,
+    features::{Feature, LONG_SEEDS},
     network::router,
+    peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
-    time::{Dice, micros},
+    time::{Dice, micros, seconds},
     vpn,
 };
 
@@ -24,6 +26,11 @@ pub(crate) const ASN: u32 = 65_000;
 pub(crate) const LABELS: u32 = 64_999;
 pub(crate) const SERVICE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const HOLD_TIME: u16 = 9;
+
+/// With BFD, nothing keeps this source's routes once it is found dead.
+pub(crate) const MORTAL_PEER: usize = 0;
+/// Under a budget, so many clients are added: a transit, a peer that leaks, and two that read their routes.
+pub(crate) const BULK_PEERS: usize = 4;
 
 /// The reflector's own location is number 0.
 pub(crate) const LOCATIONS: usize = 3;
@@ -98,7 +105,12 @@ impl Profile {
     }
 
     fn export_policy(&self) -> String {
-        format!("{:?}{}", self.sieve, self.mark.unwrap_or(0))
+        let bulk = if self.extras.refuses_bulk {
+            "small"
+        } else {
+            ""
+        };
+        format!("{:?}{}{bulk}", self.sieve, self.mark.unwrap_or(0))
     }
 
     fn group_keys(&self) -> String {
@@ -205,6 +217,10 @@ pub(crate) struct Plan {
     pub(crate) new_rules: bool,
     pub(crate) overload: bool,
     pub(crate) partial: bool,
+    /// Only a plan with outages sets it.
+    pub(crate) deferral_time: Option<Duration>,
+    pub(crate) has_bfd: bool,
+    pub(crate) has_budget: bool,
     /// The router's next hops.
     pub(crate) doors: Vec<Ipv4Addr>,
     pub(crate) wake_peers: bool,
@@ -227,6 +243,9 @@ impl Plan {
             30..110 => 5,
             _ => 3,
         };
+        // Minutes pass in such a run, and each node's idle ticks cost time.
+        let is_long = seed >= LONG_SEEDS;
+        let nodes = if is_long && nodes > 5 { 3 } else { nodes };
         let doors = match routed || dice.percent(50) {
             true => vec![SERVICE],
             false => (101..104).map(|n| Ipv4Addr::new(198, 18, 0, n)).collect(),
@@ -235,8 +254,8 @@ impl Plan {
         let sieves = has(Feature::Sieves);
         let peers = 0..sources + dice.within(if sieves { 12..24 } else { 2..5 });
         let prefixes = match dice.within(0..50) {
-            0 => 5000,
-            1..20 => 200,
+            0 if !is_long => 5000,
+            0..20 => 200,
             _ => 24,
         };
         let mut plan = Self {
@@ -254,6 +273,9 @@ impl Plan {
             new_rules: has(Feature::NewRules),
             overload: has(Feature::Overload),
             partial: has(Feature::Partial),
+            deferral_time: has(Feature::Outages).then(|| seconds(dice.pick(&[30, 45]))),
+            has_bfd: has(Feature::Bfd),
+            has_budget: has(Feature::Budget),
             doors,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -261,6 +283,9 @@ impl Plan {
             prefixes: (0..prefixes).map(prefix).collect(),
             revisions: vec![Revision::default()],
         };
+        for _ in (0..BULK_PEERS).filter(|_| plan.has_budget) {
+            (plan.peers).push(Profile::draw(plan.peers.len(), sources, dice));
+        }
         for peer in plan.peers.iter_mut().filter(|_| plan.backbone) {
             peer.extras = Extras::draw(peer, dice);
         }
@@ -297,7 +322,38 @@ impl Plan {
                 }
             }
         }
+        if plan.has_budget {
+            plan.prepare_for_bulk();
+        }
+        for peer in (plan.peers.iter_mut()).filter(|_| plan.deferral_time.is_some()) {
+            peer.extras.draw_outages(peer.source, dice);
+        }
+        if plan.has_bfd {
+            plan.draw_bfd(dice);
+        }
         plan
+    }
+
+    fn prepare_for_bulk(&mut self) {
+        let first = self.peers.len() - BULK_PEERS;
+        for (number, peer) in self.peers.iter_mut().enumerate() {
+            peer.extras.refuses_bulk = number < first + 2;
+            if number >= first {
+                (peer.receive_buffer, peer.segment_size) = (60_000, 1460);
+                peer.extras.must_read = false;
+            }
+        }
+    }
+
+    fn draw_bfd(&mut self, dice: &mut Dice) {
+        let [shared, independent] = [BfdFate::Shared, BfdFate::Independent].map(Some);
+        for (number, Profile { extras, .. }) in self.peers.iter_mut().enumerate() {
+            extras.bfd = match number {
+                MORTAL_PEER if extras.graceful => independent,
+                MORTAL_PEER => dice.pick(&[shared, independent]),
+                _ => dice.pick(&[None, shared, shared, independent]),
+            };
+        }
     }
 
     /// No feature, one door, and four peers that call: two sources and two clients that listen.
@@ -363,6 +419,9 @@ impl Plan {
             let peer = self.peers[*peer].end();
             format!(", disabled_peers = ['{peer}'], shutdown_messages.'{peer}' = '{message}'")
         });
+        let deferral = (self.deferral_time).map_or(String::new(), |it| {
+            format!(", deferral_time = {}", it.as_secs())
+        });
         let mode = if self.routed { "routed" } else { "link" };
         let preference =
             (revision.external_preference).map(|it| format!("{{ then.local_pref = {it} }}"));
@@ -373,19 +432,23 @@ impl Plan {
         let peers = Vec::from_iter((0..).zip(&self.peers).map(|(n, &p)| revision.profile(n, p)));
         let mut text = format!(
             "# {number}\n\
-             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled} }}\n\
+             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{deferral} }}\n\
              policy.in.default = 'accept'\npolicy.in.term = [{import}]\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
              gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n",
             self.wake_peers,
         );
         let mut line = |line: String| _ = writeln!(text, "{line}");
+        if self.has_budget {
+            line(format!("[memory]\nbudget_mib = {BUDGET_MIB}"));
+        }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {
             let marks = revision.mark.into_iter().chain(peer.mark);
             let marks = marks.map(|mark| format!("{{ then.add_community = ['0:{mark}'] }}"));
             let sieve = peer.sieve.term().filter(|_| !revision.omits_sieves);
-            let terms = sieve.into_iter().chain(marks);
+            let bulk = peer.extras.refuses_bulk.then(|| BULK_REFUSAL.to_owned());
+            let terms = bulk.into_iter().chain(sieve).chain(marks);
             let terms = Vec::from_iter(terms.chain(unlabel.clone())).join(", ");
             line(format!(
                 "[policy.{name}]\ndefault = 'accept'\nterm = [{terms}]"
@@ -404,6 +467,9 @@ impl Plan {
             line(format!("[[peer]]\naddress = '{}'", peer.end()));
             line(format!("group = 'p{number}'\n[group.p{number}]"));
             line(peer.group_keys());
+            if self.has_budget {
+                line("hold_down = 30".into());
+            }
         }
         for location in (0..LOCATIONS).filter(|&n| n == 0 || peers.iter().any(|p| p.location == n))
         {

@@ -17,13 +17,15 @@ use crate::{
 /// Most changes touch these first prefixes, so that they run into each other.
 const HOT_PREFIXES: usize = 8;
 /// The ids of a source that speaks ADD-PATH. The first is the only one of any other.
-const PATH_IDS: [u32; 3] = [0, 7, u32::MAX];
+pub(crate) const PATH_IDS: [u32; 3] = [0, 7, u32::MAX];
 const IDLE: Duration = millis(50);
 
 #[derive(Default)]
 pub(crate) struct Workload {
     /// The longest pause between two changes, or none while peers are quiet.
     pub(crate) pace: Option<Duration>,
+    /// Peers neither leave nor stall, so that the script knows who is a burden.
+    pub(crate) spares_sessions: bool,
     /// As soon as this source's path is saved, all others withdraw theirs.
     handover: Option<(usize, Prefix)>,
 }
@@ -148,6 +150,9 @@ impl World {
     }
 
     pub(crate) fn leave(&mut self, peer: usize) -> Verdict {
+        if self.workload.spares_sessions {
+            return Ok(());
+        }
         let farewell =
             self.dice
                 .pick(&[Farewell::Notification, Farewell::Reset, Farewell::Silence]);
@@ -156,9 +161,9 @@ impl World {
 
     pub(crate) fn stall(&mut self, peer: usize) -> Verdict {
         // One stall after another could outlast its send hold time.
-        if self.plan.peers[peer].extras.must_read
-            && self.peers[peer].stalled_until + seconds(1) > self.now
-        {
+        let must_read = self.plan.peers[peer].extras.must_read
+            && self.peers[peer].stalled_until + seconds(1) > self.now;
+        if must_read || self.workload.spares_sessions {
             return Ok(());
         }
         let duration = self.dice.duration(millis(100)..seconds(13));

@@ -35,7 +35,7 @@ impl World {
         }
         self.restart(source, &[], millis(1)..seconds(6))?;
         // Any other has not restarted, and so has no table to get.
-        self.checks.quiet.restarted = self.plan.peers[source].extras.graceful.then_some(source);
+        self.checks.quiet.restarted = self.plan.peers[source].extras.restarts().then_some(source);
         Ok(())
     }
 

@@ -6,10 +6,14 @@ mod habits;
 
 use std::time::Duration;
 
-use bgp::{Attributes, Capabilities, Families, Family, GracefulRestart, Prefix, Relation};
+use bgp::{
+    Attributes, ByFamily, Capabilities, Families, Family, GracefulRestart, LongLived, Prefix,
+    Relation,
+};
 
 use crate::{
     network::frame::{KEY, TTL},
+    peer::BfdFate,
     plan::{Profile, Role},
     time::{Dice, seconds},
     vpn,
@@ -18,6 +22,7 @@ use crate::{
 /// Longer than the workload stalls a peer, with an outage on top.
 pub(crate) const SEND_HOLD_TIME: Duration = seconds(20);
 pub(crate) const RESTART_TIME_S: u16 = 25;
+pub(crate) const STALE_TIME_S: u32 = 12;
 /// So many communities need an extended message.
 const MANY_COMMUNITIES: u32 = 1100;
 /// The flags, type and length of ONLY_TO_CUSTOMER.
@@ -46,6 +51,17 @@ pub(crate) struct Extras {
     pub(crate) has_targets: bool,
     /// None unless it has RT-constrain.
     pub(crate) memberships: Option<u8>,
+    /// It keeps the cluster's routes when it loses its session.
+    pub(crate) keeps_routes: bool,
+    /// It sets the N bit (RFC 8538).
+    pub(crate) notification: bool,
+    /// It has long-lived graceful restart (RFC 9494).
+    pub(crate) long_lived: bool,
+    /// It pauses for so long in the middle of its table.
+    pub(crate) table_pause: Duration,
+    pub(crate) bfd: Option<BfdFate>,
+    /// Its export policy rejects the tables that fill a memory budget, which saves time.
+    pub(crate) refuses_bulk: bool,
 }
 
 impl Extras {
@@ -69,6 +85,33 @@ impl Extras {
         self.plain_next_hops = dice.percent(20);
     }
 
+    pub(crate) fn draw_outages(&mut self, is_source: bool, dice: &mut Dice) {
+        self.graceful = dice.percent(if is_source { 60 } else { 90 });
+        self.keeps_routes = self.graceful;
+        // The cluster need not keep the routes of one that it closes for not reading.
+        let may_outlast = self.graceful && !self.must_read;
+        self.notification = may_outlast && dice.percent(25);
+        self.long_lived = may_outlast && dice.percent(30);
+        // Without graceful restart, a table counts as whole once it has not grown for 5 s.
+        let pause = seconds(if self.graceful { 4 } else { 1 });
+        self.table_pause = pause * u32::from(is_source && dice.percent(30));
+    }
+
+    /// Whether the cluster keeps its routes while it restarts.
+    pub(crate) fn restarts(&self) -> bool {
+        self.graceful && self.bfd != Some(BfdFate::Independent)
+    }
+
+    /// For how long the cluster keeps the routes of such a peer that falls silent: as they are, and with LLGR_STALE.
+    pub(crate) fn times_kept(&self) -> [Duration; 2] {
+        let restart_time = seconds(RESTART_TIME_S.into());
+        match self.restarts() {
+            true if self.long_lived => [restart_time, restart_time + seconds(STALE_TIME_S.into())],
+            true if self.notification => [restart_time; 2],
+            _ => [Duration::ZERO; 2],
+        }
+    }
+
     pub(crate) fn group_keys(&self) -> String {
         let keys = [
             self.signs.then(|| format!("\npassword = '{KEY}'")),
@@ -76,6 +119,11 @@ impl Extras {
             (self.vpn)
                 .then(|| "\nfamilies = ['ipv4', 'ipv6', 'vpnv4', 'evpn', 'rt-constrain']".into()),
             self.graceful.then(|| "\ngraceful_restart = true".into()),
+            self.keeps_routes.then(|| match self.long_lived {
+                true => "\nrestart_time = 20\nlong_lived_stale_time = 580".into(),
+                false => "\nrestart_time = 600".into(),
+            }),
+            self.bfd.map(|_| "\nbfd.enabled = true".into()),
             (self.must_read).then(|| format!("\nsend_hold_time = {}", SEND_HOLD_TIME.as_secs())),
             (self.cluster_is).map(|role| format!("\nlocal_role = '{role}'")),
         ];
@@ -100,6 +148,15 @@ impl Extras {
         }
     }
 
+    fn long_lived_capability(&self) -> LongLived {
+        let mut stale_time = ByFamily::all(0);
+        (self.families().iter()).for_each(|family| stale_time[family] = STALE_TIME_S);
+        LongLived {
+            stale_time,
+            forwarding: self.families(),
+        }
+    }
+
     pub(crate) fn capabilities(&self, restarting: bool) -> Capabilities {
         Capabilities {
             enhanced_refresh: self.enhanced_refresh,
@@ -110,7 +167,8 @@ impl Extras {
                 restart_time: RESTART_TIME_S,
                 families: self.families(),
                 forwarding: self.families(),
-                ..Default::default()
+                notification: self.notification,
+                long_lived: self.long_lived.then(|| self.long_lived_capability()),
             }),
             ..Capabilities::usual(self.families())
         }

@@ -9,15 +9,7 @@ const COPIES: usize = 3;
 pub(crate) fn nothing_left(world: &World) -> Verdict {
     let (mut owned, mut copied) = (0, 0);
     for (node, machine) in world.machines.iter().enumerate() {
-        let stats = machine.process.as_ref().map(|process| {
-            node::observe::Stats::sum(
-                process
-                    .workers
-                    .iter()
-                    .map(|it| it.stats(machine.instant(world.now))),
-            )
-        });
-        let stats = stats.unwrap_or_default();
+        let stats = machine.stats(world.now);
         let routes = stats.paths + stats.prefixes + stats.tombstones + stats.received_routes;
         require!(routes == 0, "I9", "n{node} still holds {stats:?}");
         owned += stats.sessions as usize;

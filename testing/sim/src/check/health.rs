@@ -22,6 +22,8 @@ pub(crate) struct Health {
     pub(crate) settled: Option<BTreeSet<NodeId>>,
     /// While this is set, healthy nodes that are taken out are only counted, so that the run is judged to its end.
     pub(crate) taken_out: Option<usize>,
+    /// Peers have been silent together. Ingress may have failed over for that, and need not fail back soon.
+    pub(crate) has_had_outage: bool,
     newest: Option<(u64, MapVersion)>,
     serving: BTreeSet<NodeId>,
 }

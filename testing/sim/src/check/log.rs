@@ -11,7 +11,11 @@ use config::LocationId;
 use rib::{LocRib, ShardId};
 use tracing::debug;
 
-use super::{Violation, order::Chosen, require};
+use super::{
+    Violation,
+    order::{Chosen, Path},
+    require,
+};
 use crate::{ledger::Version, plan::LOCATIONS, vpn};
 
 /// What a prefix's paths have become.
@@ -107,9 +111,15 @@ impl Log {
                 .get(vpn::key(prefix))
                 .into_iter()
                 .flat_map(|d| d.ranking(location));
-            let version = |attrs| Version::of(&Attributes::parse(attrs).ok()?);
-            let versions = paths.filter_map(|(id, path)| Some((id.into(), version(path.attrs)?)));
-            versions.collect()
+            let paths = paths.filter_map(|(id, path)| {
+                let attributes = Attributes::parse(path.attrs).ok()?;
+                Some(Path {
+                    id: id.into(),
+                    version: Version::of(&attributes)?,
+                    is_stale: attributes.communities.contains(&bgp::LLGR_STALE),
+                })
+            });
+            paths.collect()
         };
         let chosen = |prefix| locations.map(|location| ranking(prefix, location));
         let touched = touched.into_inner();

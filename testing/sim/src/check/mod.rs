@@ -16,21 +16,25 @@
 //! | `tables` | I6, P3: every peer ends with what the reference chooses |
 //! | `health` | no healthy node is taken out of service |
 //! | `bounds` | I9: when the routes are gone, so is their state |
+//! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
+//! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
 pub(crate) mod bounds;
 mod gap;
 pub(crate) mod health;
 mod hidden;
+pub(crate) mod kept;
 pub(crate) mod links;
 mod log;
+pub(crate) mod memory;
 mod minority;
 mod needless;
 mod order;
 mod quiet;
 pub(crate) mod sessions;
 mod stream;
-pub(crate) mod tables;
+mod tables;
 
 use std::fmt;
 
@@ -102,6 +106,9 @@ pub(crate) struct Checks {
     log: log::Log,
     pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
+    pub(crate) tables: tables::Tables,
+    /// During outages that end sessions.
+    pub(crate) kept: Option<kept::Kept>,
 }
 
 impl Checks {
@@ -119,6 +126,8 @@ impl Checks {
             log: log::Log::new(&plan.prefixes),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
+            tables: Default::default(),
+            kept: None,
         }
     }
 
@@ -127,7 +136,7 @@ impl Checks {
         self.stream.sent(sent)?;
         self.minority.sent(sent)?;
         let fresh = self.acks.sent(sent)?;
-        if fresh {
+        if fresh && !self.sessions.at_risk.contains(&sent.peer) {
             self.gap.acked(sent.peer, sent.acked, sent.now);
             self.hidden.acked(sent.peer, sent.acked, sent.now);
         }
@@ -170,7 +179,7 @@ impl Checks {
         is_last: bool,
     ) -> Verdict {
         debug!("p{peer} reads a withdrawal of {nlri:?}");
-        needless::Needless::withdrawal_read(peer, nlri, held.is_some())?;
+        self.needless.withdrawal_read(peer, nlri, held.is_some())?;
         let Some(held) = held else {
             return Ok(());
         };
@@ -193,7 +202,15 @@ impl Checks {
         self.quiet.expected &= self.quiet.restarted != Some(peer);
     }
 
+    pub(crate) fn link_failed(&mut self, peer: usize, now: Time) {
+        self.sessions.at_risk.insert(peer);
+        self.health.has_had_outage = true;
+        self.routes_lost(peer, now);
+        (self.kept.iter_mut()).for_each(|it| it.link_failed(peer, now));
+    }
+
     pub(crate) fn session_ended(&mut self, peer: usize) {
+        (self.kept.iter_mut()).for_each(|it| it.session_ended(peer));
         self.stream.forget(peer);
         self.acks.forget(peer);
         self.needless.forget(peer);

@@ -1,8 +1,8 @@
 //! P1: a peer is sent no route that it holds, and no withdrawal of one that it lacks.
 //!
-//! Only a peer whose old values have been shed may be, and no simulated node is that short of memory.
+//! Only a peer whose old values have been shed may be, which takes a stall under a small memory budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bgp::{Family, Nlri};
 
@@ -11,6 +11,8 @@ use crate::vpn::family_of;
 
 #[derive(Default)]
 pub(crate) struct Needless {
+    /// The peers that are stalled while memory is short.
+    pub(crate) stalled: BTreeSet<usize>,
     /// How often each peer has asked for a family again, in its present session.
     refreshes: BTreeMap<(usize, Family), usize>,
     /// How often it has read each route as it held it.
@@ -28,16 +30,16 @@ impl Needless {
         let repeats = self.repeats.entry((peer, nlri)).or_default();
         *repeats += 1;
         require!(
-            Some(&*repeats) <= asked,
+            Some(&*repeats) <= asked || self.stalled.contains(&peer),
             "P1",
             "a repeat: p{peer} read {nlri:?} as it held it"
         );
         Ok(())
     }
 
-    pub(super) fn withdrawal_read(peer: usize, nlri: Nlri, is_held: bool) -> Verdict {
+    pub(super) fn withdrawal_read(&self, peer: usize, nlri: Nlri, is_held: bool) -> Verdict {
         require!(
-            is_held,
+            is_held || self.stalled.contains(&peer),
             "P1",
             "a needless withdrawal: p{peer} did not hold {nlri:?}"
         );

@@ -16,8 +16,16 @@ use crate::{
     sieve::Sieve,
 };
 
-/// For each location, the paths in a decision with their ids, the best first.
-pub(super) type Chosen = [Vec<(u32, Version)>; LOCATIONS];
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Path {
+    pub(super) id: u32,
+    pub(super) version: Version,
+    /// It has LLGR_STALE, and goes only to peers with that capability.
+    pub(super) is_stale: bool,
+}
+
+/// For each location, the paths in a decision, the best first.
+pub(super) type Chosen = [Vec<Path>; LOCATIONS];
 
 pub(crate) struct Order {
     /// With the memberships that they always have.
@@ -75,7 +83,7 @@ impl Order {
             return Ok(());
         }
         debug!("the paths to {prefix} are {chosen:?}");
-        for &(_, version) in chosen.iter().flatten() {
+        for &Path { version, .. } in chosen.iter().flatten() {
             let path = (prefix, ledger[version].source, ledger[version].path_id);
             let newest = self.newest.insert(path, version);
             require!(
@@ -89,7 +97,10 @@ impl Order {
         let keeps_ids = |peer: &&Profile| peer.add_path > Some(1) && self.moved.is_empty();
         for peer in self.peers.iter().filter(keeps_ids) {
             let [old, new] = [before, &chosen].map(|chosen| taken(chosen, peer));
-            let moved = |was: &(_, _)| new.iter().any(|is| is.1 == was.1 && is.0 != was.0);
+            let moved = |was: &Path| {
+                new.iter()
+                    .any(|is| is.version == was.version && is.id != was.id)
+            };
             require!(
                 !old.iter().any(moved),
                 "path ids",
@@ -122,8 +133,9 @@ impl Order {
         let profiles = moved.chain([&self.peers[peer]]);
         let sent = |chosen, profile| {
             let mut paths = taken(chosen, profile).iter();
-            let found = paths.find(|&&(id, _)| profile.add_path.is_none() || id == path_id);
-            found.map(|&(_, version)| version).filter(visible)
+            let found = paths.find(|it| profile.add_path.is_none() || it.id == path_id);
+            let found = found.filter(|it| !it.is_stale || profile.extras.long_lived);
+            found.map(|it| it.version).filter(visible)
         };
         let mut later = decisions[*position..].iter();
         *position += later
@@ -141,7 +153,7 @@ impl Order {
     }
 }
 
-fn taken<'a>(chosen: &'a Chosen, peer: &Profile) -> &'a [(u32, Version)] {
+fn taken<'a>(chosen: &'a Chosen, peer: &Profile) -> &'a [Path] {
     let ranking = &chosen[peer.location];
     &ranking[..ranking.len().min(peer.add_path.unwrap_or(1))]
 }

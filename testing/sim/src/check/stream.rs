@@ -9,7 +9,8 @@ const FARTHEST: usize = 1 << 24;
 
 #[derive(Default)]
 struct Stream {
-    bytes: Vec<Option<u8>>,
+    bytes: Vec<u8>,
+    is_sent: Vec<bool>,
     fin: Option<usize>,
 }
 
@@ -32,15 +33,27 @@ impl Streams {
         };
         let end = start + payload.len();
         if !payload.is_empty() && end > stream.bytes.len() {
-            stream.bytes.resize(end, None);
+            stream.bytes.resize(end, 0);
+            stream.is_sent.resize(end, false);
         }
-        for (at, &byte) in (start..).zip(payload.iter()) {
-            let first = *stream.bytes[at].get_or_insert(byte);
-            require!(
-                first == byte,
-                "I2",
-                "n{node} sends p{peer} {byte:#04x} at {at}, where {first:#04x} was sent"
+        if !payload.is_empty() {
+            let (bytes, is_sent) = (
+                &mut stream.bytes[start..end],
+                &mut stream.is_sent[start..end],
             );
+            // Most segments are new, or repeat the same bytes, and need no look at each byte.
+            if is_sent.iter().fold(false, |any, &it| any | it) && *bytes != payload[..] {
+                for (at, (&first, &byte)) in bytes.iter().zip(payload).enumerate() {
+                    require!(
+                        first == byte || !is_sent[at],
+                        "I2",
+                        "n{node} sends p{peer} {byte:#04x} at {}, where {first:#04x} was sent",
+                        start + at
+                    );
+                }
+            }
+            bytes.copy_from_slice(payload);
+            is_sent.fill(true);
         }
         if packet.fin {
             stream.fin.get_or_insert(end);

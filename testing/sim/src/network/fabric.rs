@@ -111,6 +111,12 @@ impl Fabric {
         self.sessions.retain(|&(other, _), _| other != node);
     }
 
+    /// The nodes to which packets go.
+    pub(crate) fn routes(&self, now: Time) -> impl Iterator<Item = usize> {
+        let routes = (self.sessions.iter()).filter(move |(_, it)| it.has_route && it.is_alive(now));
+        routes.map(|(&(node, _), _)| node)
+    }
+
     /// The racks that have a route.
     #[cfg(test)]
     pub(crate) fn open_racks(&self, family: Family, now: Time) -> Vec<usize> {

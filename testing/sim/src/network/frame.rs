@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use etherparse::{
-    IpNumber, NetSlice, PacketBuilder, SlicedPacket, TcpHeader, TcpOptionElement,
-    TcpOptionsIterator, TcpSlice, TransportSlice,
+    IpHeaders, IpNumber, NetSlice, PacketBuilder, PacketBuilderStep, SlicedPacket, TcpHeader,
+    TcpOptionElement, TcpOptionsIterator, TcpSlice, TransportSlice,
 };
 use md5::{Digest, Md5};
 
@@ -79,17 +79,8 @@ impl Packet {
             header.set_options_raw(&options(digest)).expect("as many");
         }
         let mut frame = vec![0; VNET_LEN];
-        let ethernet = PacketBuilder::ethernet2(from, to);
-        let ip = match (self.from.ip(), self.to.ip()) {
-            (IpAddr::V4(from), IpAddr::V4(to)) => {
-                ethernet.ipv4(from.octets(), to.octets(), self.ttl)
-            }
-            (IpAddr::V6(from), IpAddr::V6(to)) => {
-                ethernet.ipv6(from.octets(), to.octets(), self.ttl)
-            }
-            _ => unreachable!("both ends are of one family"),
-        };
-        ip.tcp_header(header)
+        ip_frame([from, to], [self.from.ip(), self.to.ip()], self.ttl)
+            .tcp_header(header)
             .write(&mut frame, &self.payload)
             .expect("a short payload");
         frame.into()
@@ -110,6 +101,24 @@ impl Packet {
         parts.push(self);
         parts
     }
+}
+
+/// Each pair is the source's, then the destination's.
+fn ip_frame([from, to]: [Mac; 2], ends: [IpAddr; 2], ttl: u8) -> PacketBuilderStep<IpHeaders> {
+    let ethernet = PacketBuilder::ethernet2(from, to);
+    match ends {
+        [IpAddr::V4(from), IpAddr::V4(to)] => ethernet.ipv4(from.octets(), to.octets(), ttl),
+        [IpAddr::V6(from), IpAddr::V6(to)] => ethernet.ipv6(from.octets(), to.octets(), ttl),
+        _ => unreachable!("both ends are of one family"),
+    }
+}
+
+/// A peer's multihop BFD packet.
+pub(crate) fn of_bfd(macs: [Mac; 2], ends: [IpAddr; 2], packet: bfd::Packet) -> Bytes {
+    let mut frame = vec![0; VNET_LEN];
+    let udp = ip_frame(macs, ends, TTL).udp(*bfd::SOURCE_PORTS.start(), bfd::MULTIHOP_PORT);
+    (udp.write(&mut frame, &packet.encode())).expect("a short payload");
+    frame.into()
 }
 
 pub(super) fn octets(address: IpAddr) -> Vec<u8> {
@@ -185,7 +194,9 @@ pub(crate) enum Contents {
     Unreachable(IpAddr, u32),
     /// ICMP that tells this peer the path's MTU.
     TooBig(IpAddr, u16),
-    /// UDP for this address, which the router only forwards.
+    /// Multihop BFD for this peer.
+    Bfd(IpAddr, bfd::Packet),
+    /// Other UDP for this address, which the router only forwards.
     Datagram(IpAddr),
 }
 
@@ -274,6 +285,10 @@ pub(crate) fn parse(frame: &Bytes) -> Option<Contents> {
             options: options(&tcp),
             payload: frame.slice_ref(tcp.payload()),
         })),
+        TransportSlice::Udp(udp) if udp.destination_port() == bfd::MULTIHOP_PORT => {
+            Some(Contents::Bfd(to, bfd::Packet::parse(udp.payload())?))
+        }
+        TransportSlice::Udp(udp) if udp.destination_port() == bfd::SINGLE_HOP_PORT => None,
         TransportSlice::Udp(_) => Some(Contents::Datagram(to)),
         TransportSlice::Icmpv4(icmp) if (icmp.type_u8(), icmp.code_u8()) == (3, 4) => {
             Some(too_big(to, icmp.bytes5to8()))

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::{
     discovery::Discovery,
-    frame::{Mac, Packet, readdressed},
+    frame::{Mac, readdressed},
 };
 use crate::{
     plan::{Plan, in_family},
@@ -41,6 +41,8 @@ pub(crate) struct Router {
     neighbours: BTreeMap<IpAddr, Mac>,
     pub(crate) weather: Weather,
     losses: BTreeMap<usize, Vec<Time>>,
+    /// Until when the link to each peer is down.
+    cut_until: Vec<Time>,
 }
 
 impl Router {
@@ -53,7 +55,20 @@ impl Router {
             neighbours: BTreeMap::new(),
             weather: Weather::default(),
             losses: BTreeMap::new(),
+            cut_until: vec![Time::ZERO; plan.peers.len()],
         }
+    }
+
+    pub(crate) fn cut_off(&mut self, peer: usize, until: Time) {
+        self.cut_until[peer] = self.cut_until[peer].max(until);
+    }
+
+    pub(crate) fn reconnect(&mut self, peer: usize) {
+        self.cut_until[peer] = Time::ZERO;
+    }
+
+    pub(crate) fn reaches(&self, peer: usize, now: Time) -> bool {
+        now >= self.cut_until[peer]
     }
 
     /// Who gets this peer's packets first.
@@ -85,10 +100,10 @@ impl Router {
     }
 
     /// The frame that carries a peer's packet, or else the question where its door is.
-    pub(crate) fn forward(&self, peer: usize, packet: &Packet) -> Bytes {
+    pub(crate) fn forward(&self, peer: usize, frame: impl FnOnce(Mac) -> Bytes) -> Bytes {
         let door = self.doors[peer];
         match self.door_holder(peer) {
-            Some(holder) => packet.to_frame(MAC, holder),
+            Some(holder) => frame(holder),
             None => Discovery::new(true, self_towards(door), door).to_frame(None),
         }
     }
@@ -103,11 +118,16 @@ impl Router {
                 return None;
             }
         }
+        Some(self.lossless_arrival(now, dice))
+    }
+
+    /// For BFD, which three losses in a row would rightly end.
+    pub(crate) fn lossless_arrival(&self, now: Time, dice: &mut Dice) -> Time {
         let late = match dice.percent(self.weather.reorder_percent) {
             true => dice.duration(micros(100)..millis(30)),
             false => Duration::ZERO,
         };
-        Some(now + micros(100) + self.weather.delay + late)
+        now + micros(100) + self.weather.delay + late
     }
 }
 

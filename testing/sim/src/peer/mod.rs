@@ -1,26 +1,35 @@
 //! A simulated BGP router. It keeps one session with the cluster, makes another whenever that ends,
 //! and tells the checkers all that it writes and reads.
 
+mod bulk;
+mod kept;
+mod liveness;
 mod restart;
 pub(crate) mod tcp;
 
-use std::{collections::BTreeMap, net::SocketAddr, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    net::SocketAddr,
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use bgp::{
-    Attributes, Capabilities, Cease, Decoder, Dialect, Family, KEEPALIVE, Message, Nlri,
+    Attributes, Capabilities, Cease, Decoder, Dialect, Families, Family, KEEPALIVE, Message, Nlri,
     Notification, Open, Prefix, RefreshKind, Update,
 };
 use tracing::{debug, info};
 
 use crate::{
     check::{Checks, Verdict, Violation, require},
-    ledger::{Announcement, Version},
+    ledger::Version,
     network::frame::Packet,
     plan::{Profile, Role, SERVICE, in_family},
-    reflector::{self, REFLECTOR},
     time::{Dice, Time, millis, seconds},
     vpn,
 };
+pub(crate) use bulk::{Block, Bulk, REFUSAL as BULK_REFUSAL};
+pub(crate) use liveness::BfdFate;
 use restart::Markers;
 use tcp::{State, Tcp};
 
@@ -33,6 +42,7 @@ pub(crate) struct Surroundings<'a> {
     pub(crate) dice: &'a mut Dice,
     pub(crate) checks: &'a mut Checks,
     pub(crate) out: Vec<Packet>,
+    pub(crate) bfd_out: Vec<bfd::Packet>,
 }
 
 /// How a peer ends its session of its own accord.
@@ -54,6 +64,7 @@ struct Session {
     heard: Time,
     keepalive_at: Time,
     markers: Markers,
+    bfd: Option<bfd::Session>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +83,10 @@ pub(crate) struct Peer {
     last_port: u16,
     /// It is restarting: until then it neither calls nor answers.
     pub(crate) away_until: Time,
+    /// While away, it completes the cluster's handshakes and then closes the connection.
+    pub(crate) accepts_while_away: bool,
+    /// It sets Restart State, and holds its table back until End-of-RIB.
+    pub(crate) is_restarting: bool,
     /// It has restarted gracefully, and until then the cluster must keep its routes.
     kept_until: Option<Time>,
     /// Until then it reads nothing from an established session.
@@ -80,6 +95,13 @@ pub(crate) struct Peer {
     pub(crate) routes: BTreeMap<Nlri, Version>,
     /// What the cluster has told it.
     pub(crate) table: BTreeMap<Nlri, Rc<Attributes>>,
+    /// The prefixes of earlier sessions that it keeps until End-of-RIB, unless they are sent again.
+    pub(crate) kept: BTreeSet<Prefix>,
+    /// The large table that it sends, and what it holds of others'.
+    pub(crate) bulk: Option<Bulk>,
+    pub(crate) bulk_held: HashSet<u32>,
+    /// What its clock showed when the run began.
+    clock: Instant,
 }
 
 impl Peer {
@@ -95,6 +117,12 @@ impl Peer {
             stalled_until: Time::ZERO,
             routes: BTreeMap::new(),
             table: BTreeMap::new(),
+            kept: BTreeSet::new(),
+            accepts_while_away: false,
+            is_restarting: false,
+            bulk: None,
+            bulk_held: HashSet::new(),
+            clock: Instant::now(),
         }
     }
 
@@ -148,17 +176,11 @@ impl Peer {
     }
 
     fn send_version(&mut self, version: Version, prefixes: &[Prefix], at: &mut Surroundings) {
-        let Announcement {
-            attributes,
-            route,
-            path_id,
-            ..
-        } = &at.checks.ledger[version];
-        let is_leak =
-            |&to: &Prefix| REFLECTOR.rejects(route, &reflector::neighbour(&self.profile, to));
+        let path = &at.checks.ledger[version];
+        let is_leak = |&to: &Prefix| path.is_rejected(&self.profile, to);
         let leaks = Vec::from_iter(prefixes.iter().copied().filter(is_leak));
-        let path_id = *path_id;
-        let attributes = attributes.to_bytes();
+        let path_id = path.path_id;
+        let attributes = path.attributes.to_bytes();
         let nlri: Vec<Nlri> = prefixes
             .iter()
             .map(|&prefix| Nlri { prefix, path_id })
@@ -243,6 +265,7 @@ impl Peer {
     fn forget(&mut self, at: &mut Surroundings) {
         self.session = None;
         self.table.clear();
+        (self.bulk, self.bulk_held) = Default::default();
         self.connect_at = at.now + at.dice.duration(millis(1)..millis(600));
         at.checks.session_ended(self.number);
         if self.kept_until.is_none() {
@@ -257,6 +280,7 @@ impl Peer {
             let deaf_for = at.now - tcp.advanced;
             at.checks.sessions.lost(self.number, reason, deaf_for)?;
         }
+        self.keep_routes();
         self.leave(Farewell::Reset, at);
         Ok(())
     }
@@ -270,15 +294,17 @@ impl Peer {
             heard: now,
             keepalive_at: now,
             markers: Markers::default(),
+            bfd: None,
         });
     }
 
     pub(crate) fn handle_packet(&mut self, packet: &Packet, at: &mut Surroundings) {
         let calls = packet.syn && packet.ack.is_none() && packet.to.port() == BGP_PORT;
-        let established = self.heard().is_some();
+        let answers =
+            self.heard().is_none() && (at.now >= self.away_until || self.accepts_while_away);
         match &mut self.session {
             Some(session) if session.tcp.owns(packet) => session.tcp.handle(packet, at.now),
-            _ if calls && self.profile.listens && !established && at.now >= self.away_until => {
+            _ if calls && self.profile.listens && answers => {
                 self.forget(at);
                 self.begin(
                     Tcp::accept(packet, at.dice.any() as u32, &self.profile),
@@ -314,11 +340,18 @@ impl Peer {
                 at.now,
             );
         }
+        if self.accepts_while_away && self.tcp().is_some_and(|it| it.state == State::Open) {
+            self.leave(Farewell::Fin, at);
+        }
         let stalled = at.now < self.stalled_until && self.heard().is_some();
         let reading = if stalled { Ok(()) } else { self.read(at)? };
-        if let Err(reason) = reading.and_then(|()| self.keep_alive(at.now)) {
+        let timers = reading.and_then(|()| self.keep_alive(at.now));
+        if let Err(reason) = timers.and_then(|()| self.run_bfd(at)) {
             self.lose(&reason, at)?;
         }
+        self.continue_table(at);
+        self.send_bulk();
+        let bfd_deadline = self.bfd_deadline();
         let Some(session) = &mut self.session else {
             let next = match self.profile.listens {
                 true => at.now + seconds(self.profile.hold_time.into()),
@@ -327,7 +360,11 @@ impl Peer {
             return Ok(self.kept_until.map_or(next, |until| until.min(next)));
         };
         session.tcp.transmit(at.now, &mut at.out);
-        let times = [session.tcp.resend_at, stalled.then_some(self.stalled_until)];
+        let times = [
+            session.tcp.resend_at,
+            stalled.then_some(self.stalled_until),
+            bfd_deadline,
+        ];
         Ok(times
             .into_iter()
             .flatten()
@@ -350,7 +387,10 @@ impl Peer {
                     capabilities: Capabilities {
                         add_path_receive: self.profile.add_path_families(),
                         add_path_send: self.profile.add_path_families(),
-                        ..self.profile.extras.capabilities(self.kept_until.is_some())
+                        ..self
+                            .profile
+                            .extras
+                            .capabilities(self.kept_until.is_some() || self.is_restarting)
                     },
                 };
                 session.tcp.write(&open.encode());
@@ -392,20 +432,27 @@ impl Peer {
                 break;
             };
             (session.heard, session.parsed) = (at.now, session.parsed + message.len());
-            match (
-                decoder.decode(message, &dialect).map_err(garbled)?,
-                session.phase,
-            ) {
+            let message = decoder.decode(message, &dialect).map_err(garbled)?;
+            if let Some(kept) = &mut at.checks.kept
+                && !matches!(message, Message::Notification(_))
+            {
+                kept.message_read(number);
+            }
+            match (message, session.phase) {
                 (Message::Notification(notification), _) => {
+                    if notification.is_hard_reset() || !self.profile.extras.notification {
+                        session.markers.kept_families = Families::NONE;
+                    }
                     return Ok(Err(notification.to_string()));
                 }
-                (Message::Open(_), Phase::Handshake | Phase::OpenSent) => {
+                (Message::Open(open), Phase::Handshake | Phase::OpenSent) => {
                     let _ = self.keep_alive(at.now);
                     self.confirm();
+                    self.take_offer(open.capabilities.graceful_restart, at)?;
                 }
                 (Message::Keepalive, Phase::OpenConfirm) => {
                     session.phase = Phase::Established;
-                    self.send_table(at);
+                    self.establish(at);
                 }
                 (Message::Keepalive, Phase::Established) => {}
                 (Message::Update(update), Phase::Established) => {
@@ -437,21 +484,17 @@ impl Peer {
         }
     }
 
-    fn send_table(&mut self, at: &mut Surroundings) {
+    fn establish(&mut self, at: &mut Surroundings) {
         info!("p{} is established", self.number);
         // Its first table is yet to come, also if the routes that it has kept are right.
         at.checks.quiet.last_update = at.now;
+        self.start_bfd(at);
         self.send_memberships(self.profile.extras.memberships.unwrap_or(0), at);
-        // A version stands for a path that has been there ever since.
-        let resumes = self.session.as_ref().is_some_and(|s| s.markers.resumes);
-        match resumes && !at.checks.sessions.may_be_lost {
-            true => self.resend(&vpn::FAMILIES, at),
-            false => self.repeat(&self.routes.clone(), at),
-        }
-        let families = self.profile.extras.families().iter();
-        let end = self.write(&Vec::from_iter(families.flat_map(bgp::end_of_rib)));
-        if let Some((session, end)) = self.session.as_mut().zip(end) {
-            session.markers.table_end = end;
+        if !self.is_restarting {
+            self.send_table(at);
+        } else if self.profile.extras.memberships.is_some() {
+            // VPN routes wait for the end of its memberships, so it cannot hold those back.
+            self.write(&bgp::end_of_rib(Family::RtConstrain));
         }
     }
 
@@ -462,6 +505,9 @@ impl Peer {
             return Err(bad(format!("a faulty UPDATE: {fault}")));
         }
         at.checks.quiet.update(number, at.now)?;
+        if let Some(family) = update.end_of_rib {
+            return self.take_end_of_rib(family, at);
+        }
         if (update.announced()).any(|(_, routes)| routes.family() == Family::RtConstrain) {
             return Ok(());
         }
@@ -469,11 +515,24 @@ impl Peer {
             |routes| vpn::read(routes).ok_or_else(|| bad("a route in the wrong table".into()));
         let withdrawn: Result<Vec<_>, _> = update.withdrawn().map(named).collect();
         for (nlri, _) in withdrawn?.concat() {
+            if let Some(bulk) = bulk::number_of(nlri.prefix) {
+                self.bulk_held.remove(&bulk);
+                continue;
+            }
             let held = self.table.remove(&nlri).and_then(|held| Version::of(&held));
             let is_last = paths_to(nlri.prefix, &self.table).next().is_none();
             at.checks.withdrawal_read(number, nlri, held, is_last)?;
+            if let Some(kept) = at.checks.kept.as_ref().filter(|_| is_last) {
+                kept.prefix_lost(number, nlri.prefix, at.now)?;
+            }
         }
         for (attributes, nlri) in update.announced() {
+            let routes = named(nlri)?;
+            let bulk = Vec::from_iter(routes.iter().map_while(|it| bulk::number_of(it.0.prefix)));
+            if !bulk.is_empty() {
+                self.bulk_held.extend(bulk);
+                continue;
+            }
             let attributes =
                 Attributes::parse(attributes).map_err(|_| bad("bad attributes".into()))?;
             let version = Version::of(&attributes).filter(|&v| at.checks.ledger.contains(v));
@@ -483,8 +542,15 @@ impl Peer {
                 "mixed rules",
                 "p{number} read {nlri:?}, imported under one configuration and exported under another"
             );
+            require!(
+                self.profile.extras.long_lived
+                    || !attributes.communities.contains(&bgp::LLGR_STALE),
+                "stale routes",
+                "p{number} read {nlri:?} with LLGR_STALE, which it does not know"
+            );
             let attributes = Rc::new(attributes);
-            for (nlri, label) in named(nlri)? {
+            for (nlri, label) in routes {
+                self.kept.remove(&nlri.prefix);
                 require!(
                     label == vpn::label(nlri.prefix, version),
                     "P3",

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bgp::{Family, Nlri, Prefix, Refresh, RefreshKind};
+use bgp::{Families, Family, Nlri, Prefix, Refresh, RefreshKind};
 use tracing::info;
 
-use super::{Farewell, Peer, Surroundings};
+use super::{Farewell, Peer, Session, Surroundings};
 use crate::{
     backbone::RESTART_TIME_S,
     time::{Time, millis, seconds},
-    vpn::family_of,
+    vpn::{self, family_of},
 };
 
 /// The checkers count on kept routes only this long, which leaves time to open a session.
@@ -23,6 +23,14 @@ pub(super) struct Markers {
     pub(super) has_read_update: bool,
     /// The cluster had to keep our routes until this session.
     pub(super) resumes: bool,
+    /// Where the first part of our table ends, and then all of it, until the cluster has acknowledged that.
+    pub(super) undelivered: [Option<usize>; 2],
+    /// When we send the rest of our table, from this prefix on.
+    pub(super) table_rest: Option<(Time, Prefix)>,
+    /// Those in which we keep the cluster's routes if this session is lost.
+    pub(super) kept_families: Families,
+    /// Those in which we have read End-of-RIB.
+    pub(super) ended_families: Families,
     /// When we end the refresh that we have begun.
     ending: Option<(Time, Family)>,
     /// What the cluster has not sent again in its refresh.
@@ -33,12 +41,15 @@ impl Peer {
     /// Loses its connection and the `forgotten` prefixes, and stays `away` for a while.
     pub(crate) fn restart(&mut self, forgotten: &[Prefix], away: Duration, at: &mut Surroundings) {
         let session = self.session.as_ref();
-        let Some(session) = session.filter(|_| self.profile.extras.graceful) else {
+        let Some(session) = session.filter(|_| self.profile.extras.restarts()) else {
             return;
         };
         // Before its End-of-RIB, this is a consecutive restart, and old routes may go.
         let markers = &session.markers;
-        if markers.has_read_update && session.tcp.has_delivered(markers.table_end) {
+        if self.has_sent_table()
+            && markers.has_read_update
+            && session.tcp.has_delivered(markers.table_end)
+        {
             self.kept_until = Some(at.now + SURELY_KEPT);
         }
         info!(
@@ -65,7 +76,7 @@ impl Peer {
 
     /// Sends a family again without the `forgotten` prefixes. The end marker follows later.
     pub(crate) fn refresh(&mut self, family: Family, forgotten: &[Prefix], at: &mut Surroundings) {
-        let able = self.profile.extras.enhanced_refresh && self.heard().is_some();
+        let able = self.profile.extras.enhanced_refresh && self.has_sent_table();
         let Some(session) = self
             .session
             .as_mut()
@@ -81,6 +92,60 @@ impl Peer {
         forgotten.retain(|&prefix| family_of(prefix) == family);
         self.forget_routes(&forgotten, at);
         self.resend(&[family], at);
+    }
+
+    pub(super) fn send_table(&mut self, at: &mut Surroundings) {
+        // A version stands for a path that has been there ever since.
+        let resumes = self.session.as_ref().is_some_and(|s| s.markers.resumes);
+        if resumes && !at.checks.sessions.may_be_lost {
+            self.resend(&vpn::FAMILIES, at);
+            return self.end_table();
+        }
+        let (mut routes, pause) = (self.routes.clone(), self.profile.extras.table_pause);
+        let middle = routes.keys().nth(routes.len() / 2).map(|it| it.prefix);
+        let Some(middle) = middle.filter(|_| !pause.is_zero()) else {
+            self.repeat(&routes, at);
+            return self.end_table();
+        };
+        routes.retain(|nlri, _| nlri.prefix < middle);
+        self.repeat(&routes, at);
+        if let Some(Session { markers, tcp, .. }) = &mut self.session {
+            markers.undelivered[0] = Some(tcp.length());
+            markers.table_rest = Some((at.now + pause, middle));
+        }
+    }
+
+    fn end_table(&mut self) {
+        let families = self.profile.extras.families().iter();
+        let end = self.write(&Vec::from_iter(families.flat_map(bgp::end_of_rib)));
+        if let Some((session, end)) = self.session.as_mut().zip(end) {
+            (session.markers.table_end, session.markers.undelivered[1]) = (end, Some(end));
+        }
+    }
+
+    /// Sends the rest of its table when that is due, and tells the checker what has been acknowledged.
+    pub(super) fn continue_table(&mut self, at: &mut Surroundings) {
+        let Some(Session { markers, tcp, .. }) = &mut self.session else {
+            return;
+        };
+        for (end, is_whole) in markers.undelivered.iter_mut().zip([false, true]) {
+            if end.take_if(|end| tcp.has_delivered(*end)).is_some()
+                && let Some(kept) = &mut at.checks.kept
+            {
+                kept.table_delivered(self.number, is_whole, at.now);
+            }
+        }
+        if let Some((_, middle)) = markers.table_rest.take_if(|it| it.0 <= at.now) {
+            let mut routes = self.routes.clone();
+            routes.retain(|nlri, _| nlri.prefix >= middle);
+            self.repeat(&routes, at);
+            self.end_table();
+        }
+    }
+
+    /// Whether it has written all of its table.
+    pub(crate) fn has_sent_table(&self) -> bool {
+        (self.session.as_ref()).is_some_and(|it| it.markers.table_end > 0)
     }
 
     /// Sends its routes again as they are.
@@ -119,6 +184,9 @@ impl Peer {
         };
         let of_family = |nlri: &Nlri| Some(family_of(nlri.prefix)) == family;
         let stale = &mut session.markers.stale;
+        if (kind, family) == (RefreshKind::Begin, Some(Family::Ipv4)) {
+            self.bulk_held.clear();
+        }
         match kind {
             RefreshKind::Begin => stale.extend(self.table.keys().copied().filter(of_family)),
             _ => (stale.extract_if(.., of_family)).for_each(|nlri| _ = self.table.remove(&nlri)),

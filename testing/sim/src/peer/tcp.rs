@@ -119,13 +119,16 @@ impl Tcp {
     }
 
     /// How much has been written so far.
-    #[cfg(test)]
     pub(crate) fn length(&self) -> usize {
         self.written.len()
     }
 
     pub(crate) fn has_delivered(&self, offset: usize) -> bool {
         self.acked >= offset
+    }
+
+    pub(super) fn backlog(&self) -> usize {
+        self.written.len() - self.acked
     }
 
     pub(crate) fn all_acked(&self) -> bool {

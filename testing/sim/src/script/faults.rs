@@ -85,7 +85,7 @@ impl Script {
         self.stop_for_a_while(node, &Thread::BOTH)
     }
 
-    fn stuck_worker(&mut self) -> Verdict {
+    pub(super) fn stuck_worker(&mut self) -> Verdict {
         let node = self.aim()?;
         let one = Thread::OneWorker(self.world.events as usize);
         self.stop_for_a_while(node, &[one])
@@ -108,7 +108,7 @@ impl Script {
         Ok(())
     }
 
-    fn lost_carrier(&mut self) -> Verdict {
+    pub(super) fn lost_carrier(&mut self) -> Verdict {
         let node = self.aim()?;
         self.set_carrier(node, false)?;
         self.wait(OUTAGE)?;
@@ -116,7 +116,7 @@ impl Script {
     }
 
     /// Between two nodes or between one and all, in one direction or both.
-    fn cut_link(&mut self) -> Verdict {
+    pub(super) fn cut_link(&mut self) -> Verdict {
         let node = self.aim()?;
         let mut others = self.shuffled_nodes();
         others.retain(|&other| other != node);
@@ -156,7 +156,7 @@ impl Script {
     }
 
     /// One node comes back, and while a session is being copied, its owner or another node dies.
-    fn death_while_catching_up(&mut self) -> Verdict {
+    pub(super) fn death_while_catching_up(&mut self) -> Verdict {
         let first = self.aim()?;
         self.kill(first);
         self.wait(millis(100)..seconds(2))?;
@@ -197,7 +197,7 @@ impl Script {
     }
 
     /// At once, or the second during the takeover from the first.
-    fn two_deaths(&mut self) -> Verdict {
+    pub(super) fn two_deaths(&mut self) -> Verdict {
         let first = self.aim()?;
         self.kill(first);
         let mut actor = None;

@@ -82,7 +82,7 @@ impl Script {
         let mut bytes = disk.file.as_deref().unwrap_or_default().to_vec();
         let how = match dice.within(0..8) {
             0 => {
-                disk.file = None;
+                (disk.file, disk.known_peers) = (None, Vec::new());
                 "empty"
             }
             1 | 2 if !disk.older.is_empty() => {

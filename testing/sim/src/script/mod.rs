@@ -4,10 +4,13 @@
 //! under churn or with quiet input, then its repair, after which everything must converge. At the
 //! end the sources withdraw one by one, so that every path that was losing has to show itself.
 
+mod dead_peers;
 mod dismissals;
 mod faults;
+mod leaks;
 mod levers;
 mod operations;
+mod outages;
 mod overload;
 mod partial;
 mod rules;
@@ -20,11 +23,13 @@ use std::time::Duration;
 use tracing::info;
 
 use crate::{
-    check::{Verdict, Violation, bounds, require, tables},
+    check::{Verdict, Violation, bounds, require},
     plan::Plan,
     time::{Dice, Time, millis, seconds},
     world::World,
 };
+
+pub(crate) use outages::Outage;
 
 /// P3's limit, which also serves for the cluster to restore its copies.
 const PATIENCE: Duration = seconds(30);
@@ -78,6 +83,15 @@ impl Script {
         }
         if self.world.plan.dismissal {
             self.dismiss_somebody()?;
+        }
+        if self.world.plan.has_bfd {
+            self.dead_peer()?;
+        }
+        if self.world.plan.deferral_time.is_some() {
+            self.outages()?;
+        }
+        if self.world.plan.has_budget {
+            self.leak()?;
         }
         // Last, as its large routes would make all that follows slow to simulate.
         if self.world.plan.overload {
@@ -153,14 +167,17 @@ impl Script {
     /// A source restarts and stays away. Its routes must go, though a node fails meanwhile.
     fn outstay_restart_time(&mut self) -> Verdict {
         let source = self.dice.pick(&self.world.sources());
-        if self.world.peers[source].profile.extras.graceful {
+        let extras = self.world.peers[source].profile.extras;
+        if extras.restarts() {
             self.world
                 .restart(source, &[], seconds(900)..seconds(901))?;
             self.wait(millis(1)..seconds(30))?;
             if self.world.plan.nodes >= 3 {
                 self.death()?;
             }
-            self.wait_until(|world| world.has_expired(source))?;
+            let [restart_time, with_stale_time] = extras.times_kept();
+            let patience = PATIENCE + with_stale_time - restart_time;
+            self.wait_at_most(patience, |world| world.has_expired(source))?;
             self.world
                 .act(source, |peer, at| peer.away_until = at.now)?;
         }
@@ -179,9 +196,19 @@ impl Script {
 
     fn wait_at_most(&mut self, patience: Duration, holds: impl Fn(&World) -> Verdict) -> Verdict {
         let deadline = self.world.now + patience;
+        self.wait_for(|_| deadline, holds)
+    }
+
+    fn wait_for(
+        &mut self,
+        deadline: impl Fn(&World) -> Time,
+        holds: impl Fn(&World) -> Verdict,
+    ) -> Verdict {
+        let began = self.world.now;
         while let Err(complaint) = holds(&self.world) {
-            if self.world.now > deadline {
-                let what = format!("after {patience:?}, {}", complaint.what);
+            if self.world.now > deadline(&self.world) {
+                let waited = deadline(&self.world).saturating_sub(began);
+                let what = format!("after {waited:?}, {}", complaint.what);
                 return Err(Violation { what, ..complaint });
             }
             self.world.run_for(LOOK_INTERVAL)?;
@@ -201,7 +228,9 @@ impl Script {
     fn converge(&mut self) -> Verdict {
         self.wait_until(is_settled)?;
         // A peer may not know yet that its session is gone, so it must be heard from afresh.
-        let since = match self.world.checks.sessions.may_be_lost {
+        let sessions = &self.world.checks.sessions;
+        let may_be_lost = sessions.may_be_lost || !sessions.at_risk.is_empty();
+        let since = match may_be_lost {
             true => self.world.now + AT_REST,
             false => Time::ZERO,
         };
@@ -212,19 +241,25 @@ impl Script {
                 require!(peer.stalled_until < world.now, "P3", "p{number} is stalled");
                 let acked = peer.tcp().is_some_and(|tcp| tcp.all_acked());
                 require!(acked, "P3", "p{number} still waits for an ACK");
+                require!(
+                    peer.has_sent_table(),
+                    "P3",
+                    "p{number} holds its table back"
+                );
+                let kept = peer.kept.len();
+                require!(
+                    kept == 0,
+                    "stale routes",
+                    "p{number} still keeps {kept} prefixes"
+                );
             }
             is_settled(world)?;
-            let revision = &world.plan.revisions[revision_in_force(world)];
-            tables::compare(
-                &world.peers,
-                &world.plan.prefixes,
-                revision,
-                &world.checks.ledger,
-            )
+            world.compare_tables_except(&[])
         })?;
-        if self.world.checks.sessions.may_be_lost {
+        if may_be_lost {
             self.come_to_rest()?;
             self.world.checks.sessions.may_be_lost = false;
+            self.world.checks.sessions.at_risk.clear();
         }
         info!("converged");
         let world = &mut self.world;
@@ -237,6 +272,14 @@ impl Script {
             "{revision} is in force, although {confirmed} was confirmed"
         );
         Ok(())
+    }
+}
+
+impl World {
+    fn compare_tables_except(&self, unjudged: &[usize]) -> Verdict {
+        let revision = &self.plan.revisions[revision_in_force(self)];
+        let (prefixes, ledger) = (&self.plan.prefixes, &self.checks.ledger);
+        (self.checks.tables).compare(&self.peers, unjudged, prefixes, revision, ledger)
     }
 }
 
@@ -261,7 +304,11 @@ fn is_settled(world: &World) -> Verdict {
         );
         let map = status.map.as_deref();
         let has_all = map.is_some_and(|map| map.role(machine.id) == cluster::Role::Full);
-        require!(has_all, "recovery", "n{node} is on trial");
+        require!(
+            has_all || world.checks.health.has_had_outage,
+            "recovery",
+            "n{node} is on trial"
+        );
         for (other, machine) in world.machines.iter().enumerate() {
             let serves = map.is_some_and(|map| map.tenure(machine.id).is_some());
             require!(

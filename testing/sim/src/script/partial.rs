@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tracing::info;
 
-use super::{Script, revision_in_force};
+use super::Script;
 use crate::{
-    check::{Verdict, tables},
+    check::Verdict,
     network::{
         defect::{Defect, Scope},
         fabric::RACKS,
@@ -44,7 +44,9 @@ impl Script {
         // A fabric chooses the node by itself.
         if !self.world.plan.routed && self.dice.percent(30) {
             let peer = self.dice.within(0..self.world.peers.len());
-            self.lose_flow_before_its_door(peer)?;
+            if !self.has_bfd(peer) {
+                self.lose_flow_before_its_door(peer)?;
+            }
         }
         Ok(())
     }
@@ -64,6 +66,11 @@ impl Script {
         self.converge()
     }
 
+    /// A fault that drops only such a peer's packets rightly ends its session.
+    fn has_bfd(&self, peer: usize) -> bool {
+        self.world.plan.peers[peer].extras.bfd.is_some()
+    }
+
     fn other_than(&mut self, node: usize) -> usize {
         (node + self.dice.within(1..self.world.plan.nodes)) % self.world.plan.nodes
     }
@@ -78,7 +85,10 @@ impl Script {
             Scope::Ipv6,
             Scope::With(self.world.machines[other].mac),
             Scope::With(router::MAC),
-            Scope::Flow(self.world.peers[peer].profile.end()),
+            match self.has_bfd(peer) {
+                true => Scope::All,
+                false => Scope::Flow(self.world.peers[peer].profile.end()),
+            },
         ];
         let (outward, inward) = self
             .dice
@@ -144,15 +154,7 @@ impl Script {
     }
 
     pub(super) fn wait_for_the_routes(&mut self) -> Verdict {
-        self.wait_until(|world| {
-            let revision = &world.plan.revisions[revision_in_force(world)];
-            tables::compare(
-                &world.peers,
-                &world.plan.prefixes,
-                revision,
-                &world.checks.ledger,
-            )
-        })
+        self.wait_until(|world| world.compare_tables_except(&[]))
     }
 
     /// The nodes of a zone, counted on from that of `node`.

@@ -10,7 +10,7 @@ use crate::{
 };
 
 impl Script {
-    fn allow_losses(&mut self) {
+    pub(super) fn allow_losses(&mut self) {
         self.world.checks.sessions.may_be_lost = true;
         self.world.checks.quiet.expected = false;
     }
@@ -82,7 +82,7 @@ impl Script {
         Ok(())
     }
 
-    fn resume_all(&mut self) {
+    pub(super) fn resume_all(&mut self) {
         for node in self.shuffled_nodes() {
             self.set_stopped(node, &Thread::BOTH, false);
         }
