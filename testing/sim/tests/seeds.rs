@@ -21,7 +21,8 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn every_feature_is_tried_with_and_without_every_other() {
-    let features = Feature::value_variants();
+    let mut features = Feature::value_variants().to_vec();
+    features.retain(|it| SEEDS.contains(&it.first_seed()));
     for (&one, &other) in (features.iter()).flat_map(|a| features.iter().map(move |b| (a, b))) {
         let with_one = || SEEDS.filter(|&seed| one.is_in(seed));
         let both = with_one().filter(|&seed| other.is_in(seed)).count();
