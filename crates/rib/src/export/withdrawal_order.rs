@@ -8,7 +8,9 @@
 //! The target stands still meanwhile. Otherwise a route that moves twice in one round could be missed in all its places.
 //!
 //! Such steps are seldom shared, so the rule applies only while the peer may lack a replacement (`loc_rib::replacements`).
-//! It does not cover a first table, a refresh, or a range under a former policy or filter, which only a step to the present can leave.
+//!
+//! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh sends those routes
+//! again, and a new filter keeps the order only in the pages that it does not touch. A first table and new rules keep none.
 
 use ids::LogIndex;
 use smallvec::SmallVec;
@@ -29,7 +31,7 @@ enum Next {
     /// To a target, deferring the withdrawals since the view. Those that the view itself has deferred are sent.
     Deferring(Extent, LogIndex),
     /// To the present, with the withdrawals that the view has deferred.
-    Completing(Extent),
+    Completing(Extent, Scope),
     /// Not until all other ranges have reached the target.
     Waiting,
 }
@@ -38,7 +40,7 @@ impl Next {
     fn end(&self) -> Option<Position> {
         match self {
             Next::Ordinary(end) => Some(*end),
-            Next::Deferring(extent, _) | Next::Completing(extent) => Some(extent.end),
+            Next::Deferring(extent, _) | Next::Completing(extent, _) => Some(extent.end),
             Next::Waiting => None,
         }
     }
@@ -50,9 +52,9 @@ impl Lane<'_> {
     fn may_lack_replacement(&self) -> bool {
         let replaced = self.source.last_replacement();
         replaced > LogIndex(0)
-            && self.holds.owed == Owed::Nothing
             && self.holds.skips == 0
             && replaced > self.holds.ranges.oldest()
+            && !self.holds.ranges.views().any(|it| self.has_nothing_by(it))
     }
 
     /// Whether all ranges of a view may be sent their withdrawals up to an index, in one step with their announcements.
@@ -62,56 +64,76 @@ impl Lane<'_> {
             || others.all(|it| it.index >= index && !it.defers_withdrawals())
     }
 
-    /// The indexes of the ranges that defer withdrawals under the present rules.
-    fn targets(&self) -> impl Iterator<Item = LogIndex> {
-        let views = self.holds.ranges.views();
-        let deferring =
-            views.filter(|&it| it.defers_withdrawals() && self.differs_only_in_routes(it));
-        deferring.map(|it| it.index)
+    /// Whether some ranges have yet to reach the target. A refresh needs a target after its request, so it begins once they have.
+    pub(super) fn is_in_mid_round(&self) -> bool {
+        let oldest = self.holds.ranges.oldest();
+        self.targets().any(|it| it > oldest)
     }
 
-    fn differs_only_in_routes(&self, view: View) -> bool {
-        self.has_present_rules(View {
-            deferred_from: LogIndex(0),
-            ..view
-        })
+    /// The indexes at which ranges defer withdrawals, and to which others may follow them.
+    fn targets(&self) -> impl Iterator<Item = LogIndex> {
+        let views = self.holds.ranges.views();
+        let usable = views
+            .filter(|it| it.defers_withdrawals() && it.rules == self.now.rules && !it.is_stale);
+        usable.map(|it| it.index)
     }
 
     #[inline]
-    fn must_keep_order(&self, past: &Past) -> bool {
+    fn must_keep_order(&self, view: View) -> bool {
+        // A further filter must not wait a whole round for the place of a former one.
+        let may_change_filter = || !view.is_stale && !self.filters.are_all_taken();
         self.may_lack_replacement()
-            && past.scope == Scope::Changed
-            && self.differs_only_in_routes(past.view)
+            && view.rules == self.now.rules
+            && (view.filter == self.now.filter || may_change_filter())
     }
 
     /// For a view that must keep the order, or defers withdrawals already. `span` begins with one of its ranges.
     fn next_step(&self, past: &Past, span: Span, most_changes: usize) -> Next {
-        let view = past.view;
-        let defers = view.defers_withdrawals();
-        let extent = || (self.source).extent(span, view.complete_at(), past.scope, most_changes);
-        if defers && view.is_stale && past.scope != Scope::Whole {
-            // Its refresh has yet to come, and sends the withdrawals too.
+        let (source, view) = (self.source, past.view);
+        let extent_of = |span, scope| source.extent(span, view.complete_at(), scope, most_changes);
+        let unordered = |extent: Extent| match view.defers_withdrawals() {
+            true => Next::Completing(extent, past.scope),
+            false => Next::Ordinary(extent.end),
+        };
+        if view.is_stale && past.scope != Scope::Whole {
+            // Its withdrawals would overtake a refresh, and their replacements with it.
             return Next::Waiting;
         }
-        if !self.must_keep_order(past) {
-            return Next::Completing(extent());
+        if !self.must_keep_order(view) {
+            return unordered(extent_of(span, past.scope));
         }
         // Urgent routes lie in one home, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
-        if span.start < Span::URGENT.end && !defers {
-            return Next::Ordinary(span.end.min(Span::URGENT.end));
+        if let Some(urgent) = span.within(Span::URGENT) {
+            return unordered(extent_of(urgent, past.scope));
         }
-        let oldest = self.holds.ranges.oldest();
-        if view.waits_for(oldest) {
+        let scope = match view.is_stale {
+            true => Scope::Whole,
+            false => Scope::Changed,
+        };
+        let mut extent = extent_of(span, scope);
+        if let Some(filtering) = past.filtering.as_ref().filter(|it| it.before.is_some()) {
+            let pages = Span::new(span.start, extent.end);
+            match (source.pages_with(pages, view.complete_at(), &filtering.touched)).first() {
+                Some(page) if page.start == span.start => {
+                    return unordered(extent_of(*page, past.scope));
+                }
+                Some(page) => extent.end = page.start,
+                None => {}
+            }
+        }
+        if view.waits_for(self.holds.ranges.oldest()) {
             return Next::Waiting;
         }
-        let extent = extent();
-        match (self.source).first_withdrawal(Span::new(span.start, extent.end), view.index) {
-            None if defers => Next::Completing(extent),
+        match source.first_withdrawal(Span::new(span.start, extent.end), view.index) {
+            None if view.defers_withdrawals() => Next::Completing(extent, scope),
             None => Next::Ordinary(extent.end),
-            Some(page) if page > span.start && !defers => Next::Ordinary(page),
+            Some(page) if page > span.start && !view.defers_withdrawals() => Next::Ordinary(page),
             Some(_) => match self.targets().filter(|&it| it > view.index).min() {
                 Some(target) => Next::Deferring(extent, target),
-                None if self.targets().any(|it| it > oldest) => Next::Waiting,
+                None if self.is_in_mid_round() => Next::Waiting,
+                None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
+                    Next::Waiting
+                }
                 None => Next::Deferring(extent, self.now.index),
             },
         }
@@ -135,7 +157,7 @@ impl Pull<'_> {
             may_cut: true,
         };
         let defers = past.view.defers_withdrawals();
-        if !defers && !lane.must_keep_order(past) {
+        if !defers && !lane.must_keep_order(past.view) {
             return self.step_to_present(lane, past, within, allowed);
         }
         if !defers && past.is_near && within == Span::ALL && lane.holds.ranges.len() == 1 {
@@ -161,17 +183,21 @@ impl Pull<'_> {
             Next::Ordinary(end) => {
                 self.step_to_present(lane, past, Span::new(span.start, end), allowed)
             }
-            Next::Deferring(extent, target) => {
-                self.step_with_deferral(lane, past, (span.start, extent), Some(target), allowed)
-            }
-            Next::Completing(extent) => {
-                self.step_with_deferral(lane, past, (span.start, extent), None, allowed)
+            Next::Deferring(extent, target) => self.step_with_deferral(
+                lane,
+                past,
+                (span.start, extent),
+                Scope::Deferring(target),
+                allowed,
+            ),
+            Next::Completing(extent, scope) => {
+                self.step_with_deferral(lane, past, (span.start, extent), scope, allowed)
             }
             Next::Waiting => Some(within.end),
         }
     }
 
-    /// A step that defers its withdrawals and goes to a `target`, or that goes from such a view to the present.
+    /// A step that defers its withdrawals and goes to a target, or that goes from such a view to the present.
     fn step_with_deferral(
         &mut self,
         lane: &mut Lane<'_>,
@@ -182,7 +208,7 @@ impl Pull<'_> {
                 mut end, changed, ..
             },
         ): (Position, Extent),
-        mut target: Option<LogIndex>,
+        mut scope: Scope,
         allowed: Allowed,
     ) -> Option<Position> {
         let view = past.view;
@@ -190,10 +216,11 @@ impl Pull<'_> {
             let spans = lane.holds.ranges.having(view, Span::new(start, end));
             let spans = SmallVec::<[Span; 2]>::from_iter(spans);
             // Targets after the last change share one name.
-            let deferring =
-                |target: LogIndex| Scope::Deferring(target.min(changed).max(view.index));
-            let kind = (target.map_or(past.scope, deferring), past.takers(false));
-            let mut step = lane.step(past, kind, &spans, changed);
+            let named = match scope {
+                Scope::Deferring(target) => Scope::Deferring(target.min(changed).max(view.index)),
+                other => other,
+            };
+            let mut step = lane.step(past, (named, past.takers(false)), &spans, changed);
             (step.most_bytes, step.is_near) = (self.pace.step_bytes, false);
             let mut verdict = self.steps.cached(&step);
             if verdict.is_none() && allowed.may_encode {
@@ -203,8 +230,10 @@ impl Pull<'_> {
             match verdict? {
                 Verdict::Cut(at) => end = at,
                 Verdict::Wait(_) => return Some(end),
-                // This node has shed values of the target, which a standby may still have. Both know the present.
-                shed if !shed.is_exact() && target.is_some_and(|it| it < changed) => target = None,
+                // This node has shed old values, which a standby may still have. Both know the present.
+                shed if !shed.is_exact() && matches!(scope, Scope::Deferring(_)) => {
+                    scope = past.scope
+                }
                 encoded => {
                     let is_sent = self.send(&encoded, step.filtering);
                     assert!(is_sent, "it was encoded for this peer's own filter");
@@ -212,13 +241,16 @@ impl Pull<'_> {
                 }
             }
         };
-        #[cfg(test)]
-        self.steps.targets_sent.extend(target);
-        let to = target.map_or(lane.now, |index| View {
-            index,
-            deferred_from: view.index,
-            ..lane.now
-        });
+        let mut to = lane.now;
+        if let Scope::Deferring(target) = scope {
+            (to.index, to.deferred_from) = (target, view.index);
+            #[cfg(test)]
+            (self.steps.targets_sent).extend(
+                [target]
+                    .into_iter()
+                    .chain(view.is_stale.then_some(view.index)),
+            );
+        }
         lane.holds.advance(spans, to);
         Some(end)
     }
