@@ -8,6 +8,6 @@
 
 **The fix.** A MAC is indexed by its targets too.
 
-**The test.** `a_mac_of_many_tenants_has_one_place_in_each`, and `mac_of_many_tenants_is_withdrawn_first.py`.
+**The test.** `mac_of_many_tenants_is_withdrawn_first.py`. Its unit test went with the index of siblings, which [the order of withdrawals](../withdrawal-order.md) has replaced.
 
 **The cost.** 13 to 30 bytes more for each target of a MAC.

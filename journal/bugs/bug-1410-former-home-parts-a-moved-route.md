@@ -10,6 +10,6 @@
 
 **Wrong guess.** To keep former homes for unicast only. That would bring bug 903 back for VPN routes, and leave the 3,750 gaps.
 
-**The test.** `a_vpn_prefix_returns_to_its_former_place_only_if_it_has_no_sibling`, and the case.
+**The test.** The case. Its unit test went with the index of siblings, which [the order of withdrawals](../withdrawal-order.md) has replaced.
 
 **The cost.** A VPN route that returns with another lowest target makes its owner search one page. A batch searches at most 262,144 rows, and its further routes keep their former homes. That was not timed.

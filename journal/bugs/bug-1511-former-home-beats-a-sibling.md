@@ -8,6 +8,6 @@
 
 **The fix.** One with the same lowest target comes first too, unless such routes lie in several homes. No one home would serve them all then.
 
-**The test.** `a_sibling_with_the_same_lowest_target_comes_before_a_former_place`, and the case.
+**The test.** The case. Its unit test went with the index of siblings, which [the order of withdrawals](../withdrawal-order.md) has replaced.
 
 **The cost.** If just two VPNs use a prefix and have been given the same lower target, a route that returns joins the other's home. A slow client then gets its withdrawal, as in 0.2.0: see [bug 1582](bug-1582-flapped-vpn-route.md).
