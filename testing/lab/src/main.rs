@@ -19,6 +19,7 @@ mod checker;
 mod daemon;
 mod hostile;
 mod interop;
+mod limits;
 mod measure;
 mod migrate;
 mod open;

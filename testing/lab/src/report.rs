@@ -119,6 +119,9 @@ pub(crate) struct PhaseReport {
     pub(crate) near_clients_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) takeover_s: Option<f64>,
+    /// The longest time that a `settle` step waited for the cluster to restore all copies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) settled_s: Option<f64>,
     /// The longest time for which a busy session did not flow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) longest_pause_s: Option<f64>,
@@ -334,6 +337,7 @@ impl fmt::Display for PhaseReport {
             ("near clients", self.near_clients_s, " s"),
             ("packing", self.packing, "x"),
             ("takeover", self.takeover_s, " s"),
+            ("settled", self.settled_s, " s"),
             ("longest pause", self.longest_pause_s, " s"),
         ];
         extras

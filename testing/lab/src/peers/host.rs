@@ -177,12 +177,6 @@ impl Host {
         Ok(())
     }
 
-    fn among<'a>(&'a mut self, peers: &'a [PeerId]) -> impl Iterator<Item = &'a mut Session> {
-        self.sessions
-            .values_mut()
-            .filter(|session| peers.contains(&session.identity.peer))
-    }
-
     fn obey(&mut self, order: Order) -> Result<Reply> {
         let mut recording = Recording::default();
         match order {
@@ -196,7 +190,7 @@ impl Host {
                 self.tick()?;
             }
             Order::Close(peers) => self.sessions.retain(|peer, _| !peers.contains(peer)),
-            Order::HangUp(peer) => self.among(&[peer]).for_each(Session::hang_up),
+            Order::HangUp(peer) => _ = self.sessions.get_mut(&peer).map(Session::hang_up),
             Order::Load(scripts) => {
                 self.unclaimed.clear();
                 for (peers, script) in scripts {
@@ -219,9 +213,12 @@ impl Host {
                     playback.start_us.get_or_insert(at_us);
                 }
             }
-            Order::LimitReading { peers, bytes_per_s } => {
-                self.among(&peers)
-                    .for_each(|session| session.read_limit = bytes_per_s);
+            Order::LimitReading(limits) => {
+                for (peer, bytes_per_s) in limits {
+                    if let Some(session) = self.sessions.get_mut(&peer) {
+                        session.read_limit = bytes_per_s;
+                    }
+                }
             }
             Order::Report => {}
             Order::HandOver => {

@@ -44,10 +44,8 @@ pub(crate) enum Order {
     Start {
         at_us: u64,
     },
-    LimitReading {
-        peers: Vec<PeerId>,
-        bytes_per_s: Option<usize>,
-    },
+    /// The most bytes that each of these peers reads in a second.
+    LimitReading(Vec<(PeerId, Option<usize>)>),
     Report,
     HandOver,
 }

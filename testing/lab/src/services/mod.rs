@@ -21,6 +21,7 @@ use self::host::{Command, HOLD_TIME_S, Host};
 use self::judge::Findings;
 use self::script::{Action, Script};
 use self::workload::{Shape, Workload};
+use crate::limits::Limits;
 use crate::reflector::ASN;
 use crate::report::{PhaseReport, Propagation, Report};
 use crate::wait::{TIME_LIMIT, within};
@@ -47,6 +48,8 @@ pub(crate) struct Scenario {
     shape: Shape,
     /// The share of its PEs, of their VPNs, and of the burst's rate.
     scale: f64,
+    #[serde(default)]
+    limits: Limits,
     phase: Vec<Phase>,
 }
 
@@ -60,6 +63,9 @@ struct Phase {
     /// The length of a burst.
     #[serde(default)]
     seconds: f64,
+    /// For how many seconds from its start every PE reads only 40 KB a second.
+    #[serde(default)]
+    slow_seconds: f64,
     /// Each with its time in seconds. In these, `same` names the nodes of the last fault.
     #[serde(default)]
     faults: Vec<(f64, String)>,
@@ -131,6 +137,7 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
         (threads.into_iter()).try_for_each(|it| it.join().expect("no host panics"))?;
         played.map(|()| run.report)
     })?;
+    report.violations.extend(scenario.limits.check(&report));
     report.note_end_of(&rig)?;
     Ok(report)
 }
@@ -214,8 +221,10 @@ impl<'a> Run<'a> {
         let (faults, lab_cpu_us) = (faults.collect::<Result<Vec<_>>>()?, crate::peers::cpu_us());
         let depositions = || anyhow::Ok(self.rig.counters()?.depositions.iter().sum::<usize>());
         let before = depositions()?;
-        let mut figures =
-            PhaseReport::measure(&phase.name, self.rig, || self.await_end(script, &faults))?;
+        let slow_for = Duration::from_secs_f64(phase.slow_seconds);
+        let mut figures = PhaseReport::measure(&phase.name, self.rig, || {
+            self.await_end(script, slow_for, &faults)
+        })?;
         figures.depositions = depositions()? - before;
         figures.lab_cpu_s = (crate::peers::cpu_us() - lab_cpu_us) as f64 / 1e6;
         let findings = self.collect(Command::Finish)?;
@@ -233,17 +242,22 @@ impl<'a> Run<'a> {
     }
 
     /// Starts a phase, and returns when the tables are right or time is up.
-    fn await_end(&self, script: &Script, faults: &[(f64, Fault)]) -> Result<()> {
+    fn await_end(
+        &self,
+        script: &Script,
+        slow_for: Duration,
+        faults: &[(f64, Fault)],
+    ) -> Result<()> {
         let start = Instant::now();
         self.hosts
             .iter()
-            .for_each(|it| _ = it.send(Command::Start(start)));
+            .for_each(|it| _ = it.send(Command::Start { start, slow_for }));
         for (at, fault) in faults {
             thread::sleep(Duration::from_secs_f64(*at).saturating_sub(start.elapsed()));
             self.rig.inject(fault)?;
         }
         let last = script.orders.last().map_or(Duration::ZERO, |it| it.at);
-        thread::sleep(last.saturating_sub(start.elapsed()));
+        thread::sleep(last.max(slow_for).saturating_sub(start.elapsed()));
         // The hosts say what is left undone.
         _ = within(INPUT_TIME + TIME_LIMIT, || {
             for pause in [LINGER, Duration::ZERO] {

@@ -9,7 +9,6 @@ mod figures;
 mod growth;
 mod ideal;
 mod input;
-mod limits;
 mod locations;
 mod machines;
 mod maintenance;

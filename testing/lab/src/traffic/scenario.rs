@@ -10,8 +10,8 @@ use rand::prelude::*;
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use super::limits::Limits;
 use super::machines;
+use crate::limits::Limits;
 use crate::world::{Peer, PeersShape, Spread, TableShape};
 use crate::{RunArgs, Steering};
 
@@ -162,8 +162,11 @@ pub(super) enum Action {
         #[serde(default)]
         dead_share: f64,
     },
-    /// Half of the slow clients stop reading, and half trickle.
-    SlowDown,
+    /// Half of the slow clients that are connected stop reading, and half trickle. Or they read at
+    /// rates between these two, with as many in each factor of ten.
+    SlowDown {
+        read_mb_s: Option<[f64; 2]>,
+    },
     SpeedUp,
     /// A fault as in `stratus-lab fault`. A node may also be `same`, for those of the last fault,
     /// `not-NODE`, for the one after it, or `zone-of-NODE`, for all in its zone.

@@ -12,7 +12,7 @@ use super::machines::Partners;
 use super::scenario::{Action, Scenario};
 use crate::peers::{Hosts, Identity, Order, PeerId, Recording, Status, now_us};
 use crate::reflector::{self, ASN, ROUTER_ID};
-use crate::world::{Feed, PRIMARY, Peer};
+use crate::world::{Feed, PRIMARY, Peer, relative_speed};
 use crate::{Steering, Target};
 
 /// The fewest of which any one may be lost.
@@ -245,12 +245,11 @@ impl Testbed {
     pub(super) fn direct_peers(&mut self, peers: &[Peer], action: &Action) -> Result<()> {
         let chosen = |test: fn(&Peer) -> bool| peers.iter().filter(move |p| test(p));
         let ids = |test| chosen(test).map(|peer| peer.id).collect::<Vec<_>>();
-        let mut limit_reading = |peers: Vec<PeerId>, bytes_per_s| {
-            let order = |_| Order::LimitReading {
-                peers: peers.clone(),
-                bytes_per_s,
-            };
-            self.hosts.order(order).map(drop)
+        let mut limit_reading = |bytes_per_s: &dyn Fn(PeerId) -> Option<usize>| {
+            let limits = Vec::from_iter(chosen(|it| it.slow).map(|it| (it.id, bytes_per_s(it.id))));
+            self.hosts
+                .order(|_| Order::LimitReading(limits.clone()))
+                .map(drop)
         };
         match action {
             Action::Join { .. } => self.connect(action.joiners(peers).into_iter()),
@@ -262,14 +261,15 @@ impl Testbed {
             Action::EndSession if self.limit.is_none() => {
                 self.hosts.order(|_| Order::HangUp(PRIMARY)).map(drop)
             }
-            Action::SlowDown => {
-                limit_reading(ids(|peer| peer.slow && peer.id % 2 == 0), Some(0))?;
-                limit_reading(
-                    ids(|peer| peer.slow && peer.id % 2 == 1),
-                    Some(TRICKLE_BYTES_PER_S),
-                )
+            Action::SlowDown { read_mb_s: None } => {
+                limit_reading(&|peer| Some(usize::from(peer % 2) * TRICKLE_BYTES_PER_S))
             }
-            Action::SpeedUp => limit_reading(ids(|peer| peer.slow), None),
+            &Action::SlowDown {
+                read_mb_s: Some([least, most]),
+            } => limit_reading(&|peer| {
+                Some((1e6 * least * (most / least).powf(relative_speed(peer))) as usize)
+            }),
+            Action::SpeedUp => limit_reading(&|_| None),
             _ => Ok(()),
         }
     }

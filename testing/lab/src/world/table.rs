@@ -57,6 +57,8 @@ pub(crate) struct TableShape {
     pub(crate) paths: usize,
     /// The share of blocks whose paths tie, far into the decision process.
     pub(crate) contested: f64,
+    /// The share of prefixes that hosts originate, if there are hosts.
+    pub(crate) hosts_share: f64,
 }
 
 impl Default for TableShape {
@@ -65,6 +67,7 @@ impl Default for TableShape {
             prefixes: 0,
             paths: 0,
             contested: 0.1,
+            hosts_share: 1.0,
         }
     }
 }
@@ -153,7 +156,7 @@ impl Carriers {
             world
                 .peers
                 .iter()
-                .filter(move |p| p.feed == feed)
+                .filter(move |p| p.feed == feed && !p.is_host)
                 .map(|p| p.id)
         };
         let full: SmallVec<_> = feeding(Feed::Full).collect();
@@ -192,6 +195,7 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
     let mut blocks = Vec::new();
     let mut hosts = Vec::from_iter(world.peers.iter().filter(|it| it.is_host).map(|it| it.id));
     hosts.shuffle(rng);
+    let of_hosts = (shape.prefixes as f64 * shape.hosts_share) as usize;
     for (ipv6, count) in [(false, shape.prefixes - ipv6_count), (true, ipv6_count)] {
         let mut first = world.prefixes.len();
         for prefix in prefixes(rng, count, ipv6) {
@@ -201,7 +205,7 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
             let largest = (world.prefixes.len() - first)
                 .min(shape.prefixes / 50 + 1)
                 .min(3000);
-            let host_share = (shape.prefixes - first).checked_div(hosts.len());
+            let host_share = of_hosts.saturating_sub(first).checked_div(hosts.len());
             let size = host_share.map_or_else(|| block_size(rng, largest), |it| it.max(1));
             let end = world.prefixes.len().min(first + size);
             blocks.push(Block {

@@ -26,6 +26,7 @@ fn loaded(prefixes: usize, paths: usize, contested: f64) -> (World, Workload, Ve
             prefixes,
             paths,
             contested,
+            ..TableShape::default()
         },
         1,
     );
