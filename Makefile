@@ -1,6 +1,6 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: audit bench build cases deb demo fuzz test
+.PHONY: audit bench build cases deb demo fuzz scale test
 
 # The outside check, as root. PARTS names some of its parts; all of them take about 25 minutes.
 audit:
@@ -38,6 +38,12 @@ SECONDS ?= 120
 fuzz:
 	@scripts/need.sh fuzz
 	scripts/fuzz.sh $(SECONDS)
+
+# The full sizes that CI cannot run, on 32 cores, in about 11 minutes. PARTS names some; RECORD=1 renews their baseline.
+scale:
+	@scripts/need.sh scale
+	@$(MAKE) --no-print-directory build
+	@scripts/bench/scale.py $(PARTS) $(if $(RECORD),--record)
 
 test:
 	@scripts/need.sh test

@@ -15,6 +15,8 @@ elif [ "$1" = cases ]; then
     needs="$needs bird:bird2 go:golang-go python3:python3"
 elif [ "$1" = fuzz ]; then
     needs="$needs c++:build-essential"
+elif [ "$1" = scale ]; then
+    needs="$needs python3:python3"
 elif [ "$1" = bench ]; then
     needs="$needs bird:bird2 /usr/lib/frr/bgpd:frr git:git python3:python3"
 fi

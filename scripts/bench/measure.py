@@ -54,8 +54,10 @@ def lab_command(run: Record) -> list[str]:
         options += ["--target", run.program]
     elif name == UPGRADE:
         program = WORK / UPGRADE_FROM
+    ours = os.environ.get("STRATUS_BIN", f"{ROOT}/target/release/stratus")
+    first = ours if program == ROOT else f"{program}/target/release/stratus"
     return [
-        *["env", f"STRATUS_BIN={program}/target/release/stratus", f"STRATUS_SECOND_BIN={ROOT}/target/release/stratus"],
+        *["env", f"STRATUS_BIN={first}", f"STRATUS_SECOND_BIN={ours}"],
         f"{lab}/target/release/stratus-lab",
         *["run", f"{lab}/scenarios/{name}.toml", "--seed", str(run.seed), *options],
     ]
@@ -85,11 +87,15 @@ def read_progress(run: Record, log: str, verdict: str) -> None:
             run.phases[phase] = {TIME: float(converged[1])}
 
 
+def report_path(run: Record) -> Path:
+    return WORK / (re.sub(r"\W+", "-", f"{run.scenario} {run.program} {run.seed}") + ".json")
+
+
 def measure(scenario: str, program: str, commit: str, seed: int, cut_off_s: int = CUT_OFF_S) -> Record:
     """One run. Its log and its full report stay in `WORK`."""
     run = Record(scenario, program, EARLIER.get(program, commit), seed)
-    name = re.sub(r"\W+", "-", f"{scenario} {program} {seed}")
-    log, report = WORK / f"{name}.log", WORK / f"{name}.json"
+    report = report_path(run)
+    log = report.with_suffix(".log")
     report.unlink(missing_ok=True)
     limit = ["timeout", "--foreground", "--kill-after=10", str(OTHERS_CUT_OFF_S if program in OTHERS else cut_off_s)]
     command = [*limit, *lab_command(run), "--json", str(report)]

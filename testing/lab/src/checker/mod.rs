@@ -30,7 +30,6 @@ use add_path::TwoPaths;
 use decoded::{DecodedTrace, DecodedUpdate};
 use order::{CutId, Cuts, Wrong};
 
-const MOST_THREADS: usize = 16;
 /// Building cuts over one state of the input costs about as much as replaying this many bytes.
 const BYTES_FOR_EACH_STATE: usize = 32;
 
@@ -110,7 +109,7 @@ impl<'a> Evidence<'a> {
             world,
             ledger,
             peers,
-            most_threads: rayon::current_num_threads().min(MOST_THREADS),
+            most_threads: rayon::current_num_threads(),
         }
     }
 
