@@ -66,7 +66,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run one scenario; exit with 0 only if every promise held
-    Run(RunArgs),
+    Run(Box<RunArgs>),
     #[command(flatten)]
     Open(open::Command),
     /// Host simulated peers for a run, which gives its orders on standard input
@@ -97,6 +97,9 @@ struct RunArgs {
     /// End after this phase
     #[arg(long, value_name = "PHASE")]
     until: Option<String>,
+    /// Fail if the run is still waiting for the reflector after so long, instead of the scenario's limit
+    #[arg(long, value_name = "SECONDS")]
+    time_limit: Option<u64>,
     /// Use this steering instead of the scenario's
     #[arg(long, value_enum)]
     steering: Option<Steering>,

@@ -191,7 +191,7 @@ impl fmt::Display for RelayReport {
 }
 
 /// Time from when a change was due at its source until a client held it or a later result.
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Propagation {
     pub(crate) samples: u64,
     pub(crate) p50_ms: f64,
@@ -316,29 +316,57 @@ impl fmt::Display for PhaseReport {
                 " {p50_ms:>8.1} {p99_ms:>8.1} {worst_client_p99_ms:>9.1} {max_ms:>8.1}"
             )?;
         }
-        if self.depositions > 0 {
-            let (all, healthy) = (self.depositions, self.healthy_depositions);
+        write!(f, "{}", Remarks(self))
+    }
+}
+
+impl PhaseReport {
+    /// The figures in one line that needs no heading.
+    pub(crate) fn in_words(&self) -> String {
+        let times = (self.propagation.as_ref())
+            .map(|it| format!("  p50 {:.1} ms  p99 {:.1} ms", it.p50_ms, it.p99_ms));
+        format!(
+            "cpu {:.1} s  {:.1} cores  {:.0} MB to peers  {:.0} MB between nodes  {:.0} MiB{}{}",
+            self.cpu_s,
+            self.busy_cores,
+            self.bytes_to_peers as f64 / 1e6,
+            self.bytes_between_nodes as f64 / 1e6,
+            self.peak_node_rss_mib,
+            times.unwrap_or_default(),
+            Remarks(self)
+        )
+    }
+}
+
+/// The figures that only some phases have.
+struct Remarks<'a>(&'a PhaseReport);
+
+impl fmt::Display for Remarks<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(phase) = self;
+        if phase.depositions > 0 {
+            let (all, healthy) = (phase.depositions, phase.healthy_depositions);
             write!(f, "  {all} taken out ({healthy} healthy)")?;
         }
-        if self.ingress_failovers > 0 {
-            write!(f, "  {} ingress failovers", self.ingress_failovers)?;
+        if phase.ingress_failovers > 0 {
+            write!(f, "  {} ingress failovers", phase.ingress_failovers)?;
         }
-        if self.sessions_lost > 0 {
-            write!(f, "  {} sessions lost", self.sessions_lost)?;
+        if phase.sessions_lost > 0 {
+            write!(f, "  {} sessions lost", phase.sessions_lost)?;
         }
-        let timed = |figure: fn(&Propagation) -> _| self.propagation.as_ref().and_then(figure);
+        let timed = |figure: fn(&Propagation) -> _| phase.propagation.as_ref().and_then(figure);
         let extras = [
             ("fault p99", timed(|it| it.fault_p99_ms), " ms"),
             ("bystander p99", timed(|it| it.bystander_p99_ms), " ms"),
-            ("disturbance", self.disturbance_s, " s"),
+            ("disturbance", phase.disturbance_s, " s"),
             ("after outage", timed(|it| it.max_after_outage_ms), " ms"),
-            ("prompt clients", self.prompt_clients_s, " s"),
-            ("median client", self.median_client_s, " s"),
-            ("near clients", self.near_clients_s, " s"),
-            ("packing", self.packing, "x"),
-            ("takeover", self.takeover_s, " s"),
-            ("settled", self.settled_s, " s"),
-            ("longest pause", self.longest_pause_s, " s"),
+            ("prompt clients", phase.prompt_clients_s, " s"),
+            ("median client", phase.median_client_s, " s"),
+            ("near clients", phase.near_clients_s, " s"),
+            ("packing", phase.packing, "x"),
+            ("takeover", phase.takeover_s, " s"),
+            ("settled", phase.settled_s, " s"),
+            ("longest pause", phase.longest_pause_s, " s"),
         ];
         extras
             .iter()

@@ -15,6 +15,7 @@ mod tests;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use foldhash::HashSet;
 use rayon::prelude::*;
 
 pub(crate) use add_path::PathIds;
@@ -25,7 +26,7 @@ pub(crate) use propagation::{Samples, Windows};
 use crate::peers::PeerId;
 use crate::reflector::View;
 use crate::report::Violation;
-use crate::world::{NOTHING, Peer, PrefixId, Version, World};
+use crate::world::{NOTHING, Path, Peer, PrefixId, Version, World};
 use add_path::TwoPaths;
 use decoded::{DecodedTrace, DecodedUpdate};
 use order::{CutId, Cuts, Wrong};
@@ -39,7 +40,6 @@ pub(crate) struct Evidence<'a> {
     ledger: &'a Ledger,
     /// For each peer that had a session, its traces in order.
     peers: Vec<(&'a Peer, Vec<DecodedTrace<'a>>)>,
-    most_threads: usize,
 }
 
 #[derive(Default)]
@@ -94,36 +94,72 @@ struct Replay<'a> {
     verdict: Verdict,
 }
 
+fn traces_by_peer<'a>(
+    world: &'a World,
+    decoded: &'a [Decoded],
+) -> Vec<(&'a Peer, Vec<DecodedTrace<'a>>)> {
+    let mut peers: Vec<_> = world.peers.iter().map(|peer| (peer, Vec::new())).collect();
+    for recording in decoded {
+        for trace in &recording.traces {
+            peers[usize::from(trace.peer)]
+                .1
+                .push(DecodedTrace { recording, trace });
+        }
+    }
+    peers.retain(|(_, traces)| !traces.is_empty());
+    peers
+}
+
+/// Whether each peer that reads at full speed has been sent all of these routes that it may see.
+pub(crate) fn prompt_peers_got(world: &World, decoded: &[Decoded], routes: &[Path]) -> bool {
+    let peers = traces_by_peer(world, decoded).into_par_iter();
+    let prompt = peers.filter(|(peer, _)| peer.read_limit.is_none());
+    prompt.all(|(peer, traces)| {
+        let mut missing = HashSet::from_iter(routes.iter().map(|it| it.seen_by(View::of(peer))));
+        missing.remove(&NOTHING);
+        let mut updates = traces.iter().flat_map(|part| part.updates()).rev();
+        missing.is_empty()
+            || updates.any(|(_, it)| missing.remove(&it.path.version) && missing.is_empty())
+    })
+}
+
 impl<'a> Evidence<'a> {
     pub(crate) fn new(world: &'a World, ledger: &'a Ledger, decoded: &'a [Decoded]) -> Self {
-        let mut peers: Vec<_> = world.peers.iter().map(|peer| (peer, Vec::new())).collect();
-        for recording in decoded {
-            for trace in &recording.traces {
-                peers[usize::from(trace.peer)]
-                    .1
-                    .push(DecodedTrace { recording, trace });
-            }
-        }
-        peers.retain(|(_, traces)| !traces.is_empty());
         Self {
             world,
             ledger,
-            peers,
-            most_threads: rayon::current_num_threads(),
+            peers: traces_by_peer(world, decoded),
         }
     }
 
-    /// Leaves only the peers of one location, of so many that are judged `at_once`.
-    pub(crate) fn at(mut self, location: usize, at_once: usize) -> Self {
-        self.most_threads = (rayon::current_num_threads() / at_once).clamp(1, self.most_threads);
-        self.peers.retain(|(peer, _)| peer.location == location);
-        self
+    fn only(&self, is_kept: impl Fn(&Peer) -> bool) -> Self {
+        let peers = self.peers.iter().filter(|(peer, _)| is_kept(peer));
+        Self {
+            peers: peers.cloned().collect(),
+            ..*self
+        }
+    }
+
+    /// Only the peers of one location, with its ledger.
+    pub(crate) fn at(&self, location: usize, ledger: &'a Ledger) -> Self {
+        Self {
+            ledger,
+            ..self.only(|peer| peer.location == location)
+        }
+    }
+
+    /// Without the peers that always read slowly.
+    pub(crate) fn of_prompt_peers(&self) -> Self {
+        self.only(|peer| peer.read_limit.is_none())
     }
 
     /// Checks every peer, prefix and attribute.
     pub(crate) fn check(&self) -> Verdict {
         let next = AtomicUsize::new(0);
-        let replays = (0..self.threads()).into_par_iter().map(|_| {
+        // Where other locations keep the threads busy, a replay may begin only after the work is done.
+        let replays = (0..self.threads()).into_par_iter();
+        let replays = replays.filter(|_| next.load(Relaxed) < self.peers.len());
+        let replays = replays.map(|_| {
             let cuts = Cuts::new(self.world, self.ledger, false);
             let mut replay = Replay {
                 evidence: self,
@@ -158,7 +194,7 @@ impl<'a> Evidence<'a> {
             .filter_map(|it| self.ledger.history(it));
         let states: usize = histories.map(|history| history.states.len()).sum();
         let worthwhile = bytes as usize / (BYTES_FOR_EACH_STATE * states + 1);
-        worthwhile.clamp(1, self.most_threads)
+        worthwhile.clamp(1, rayon::current_num_threads())
     }
 
     /// When each peer got each UPDATE that says anything, latest first.
@@ -178,15 +214,6 @@ impl<'a> Evidence<'a> {
         self.arrivals()
             .filter_map(|(_, mut times)| times.next())
             .max()
-    }
-
-    /// The same for the peers that read at full speed, if others never do.
-    pub(crate) fn last_prompt_update_us(&self) -> Option<u64> {
-        self.peers.iter().find_map(|(peer, _)| peer.read_limit)?;
-        let prompt = self
-            .arrivals()
-            .filter(|(peer, _)| peer.read_limit.is_none());
-        prompt.filter_map(|(_, mut times)| times.next()).max()
     }
 
     /// When the last UPDATE came that speaks of some prefix for which `counts` holds.

@@ -67,6 +67,8 @@ pub(crate) struct Status {
     pub(crate) held: usize,
     pub(crate) update_bytes: u64,
     pub(crate) last_update_us: u64,
+    /// The same without the peers that always read slowly.
+    pub(crate) last_prompt_update_us: u64,
     /// Processor time of the hosting processes since they started.
     pub(crate) cpu_us: u64,
 }
@@ -80,6 +82,7 @@ impl Status {
         self.held += other.held;
         self.update_bytes += other.update_bytes;
         self.last_update_us = self.last_update_us.max(other.last_update_us);
+        self.last_prompt_update_us = self.last_prompt_update_us.max(other.last_prompt_update_us);
         self
     }
 }

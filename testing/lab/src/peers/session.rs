@@ -296,6 +296,9 @@ impl Session {
         status.lost += self.finished.iter().filter(|it| it.ended.is_some()).count();
         status.update_bytes += self.trace.as_ref().map_or(0, |trace| trace.update_bytes);
         status.last_update_us = status.last_update_us.max(self.last_update_us);
+        if self.identity.read_limit.is_none() {
+            status.last_prompt_update_us = status.last_prompt_update_us.max(self.last_update_us);
+        }
     }
 
     /// Hands over what has been recorded, and starts a new stretch.

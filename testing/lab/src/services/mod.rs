@@ -232,6 +232,11 @@ impl<'a> Run<'a> {
         figures.sessions_lost = findings.sessions_lost;
         figures.longest_silence_s = findings.longest_silence.as_secs_f64();
         figures.propagation = propagation(&findings, action);
+        eprintln!(
+            "    ended after {:.2} s: {}",
+            figures.converged_s,
+            figures.in_words()
+        );
         self.report.phases.push(figures);
         if let Some(text) = &phase.afterwards {
             self.rig.inject(&self.resolve(text)?)?;

@@ -27,8 +27,7 @@ impl Run {
         let mut report = PhaseReport {
             name: current.phase.name.clone(),
             converged_s: seconds(last_update_us.unwrap_or(0).saturating_sub(current.start_us)),
-            prompt_clients_s: (evidence.last_prompt_update_us())
-                .map(|at_us| seconds(at_us.saturating_sub(current.start_us))),
+            prompt_clients_s: self.prompt_clients_s(current, evidence),
             settled_s: current.settled_us.map(seconds),
             longest_silence_s: seconds(silences_us.max().unwrap_or(0)),
             ..self.costs(current, last_update_us)

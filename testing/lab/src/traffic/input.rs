@@ -13,7 +13,7 @@ use super::scenario::{Action, Phase, Step, micros};
 use crate::bgp;
 use crate::checker::Decoded;
 use crate::peers::{Ack, Cue, Departure, PeerId, Script};
-use crate::world::{self, Change, Intent, Operation, PRIMARY, Table, Workload, World};
+use crate::world::{self, Change, Intent, Operation, PRIMARY, PrefixId, Table, Workload, World};
 
 /// How long a source stays in mid-message, waiting for the fault.
 pub(super) const HOLD_US: u64 = 500_000;
@@ -27,6 +27,8 @@ pub(super) type Scripts = Vec<(Vec<PeerId>, Arc<Script>)>;
 pub(super) struct Input {
     pub(super) before: Table,
     pub(super) changes: Vec<Change>,
+    /// The prefix of each source's last route.
+    pub(super) end_markers: Vec<PrefixId>,
     /// For each change, the script that it is in and where it ends there.
     positions: Vec<(u32, usize)>,
     /// Those that are in no script yet.
@@ -84,11 +86,12 @@ impl Input {
                 departures.extend(workload.reconnections(world, span, pace, &mut intents));
             }
         }
-        workload.add_end_markers(world, &mut intents);
+        let end_markers = workload.add_end_markers(world, &mut intents);
         let before = world.table.clone();
         Ok(Self {
             before,
             changes: world.enact(intents),
+            end_markers,
             positions: Vec::new(),
             departures,
         })
@@ -195,7 +198,7 @@ impl Input {
         self.positions.resize(self.changes.len(), NOT_SENT);
 
         let mut intents = workload.load(world, due_us..due_us, |source| sources.contains(&source));
-        workload.add_end_markers(world, &mut intents);
+        (self.end_markers).extend(workload.add_end_markers(world, &mut intents));
         self.changes.extend(world.enact(intents));
     }
 }

@@ -5,52 +5,44 @@
 
 use rayon::prelude::*;
 
-use super::Run;
-use super::phase::Current;
+use super::input::Input;
 use crate::checker::{Evidence, Ledger, Samples, Verdict, Windows};
 use crate::report::Propagation;
+use crate::world::World;
 
-impl Run {
-    /// Looks at a phase from each location. `ledger` is that of the reflector's own.
-    fn in_each_location<T: Send>(
-        &self,
-        current: &Current,
-        ledger: &Ledger,
-        look: impl Fn(Evidence) -> T + Sync,
-    ) -> Vec<T> {
-        let (world, decoded) = (&self.world, &current.decoded);
-        let mut all = vec![look(Evidence::new(world, ledger, decoded).at(0, 1))];
+/// A phase's ledger for each location.
+pub(super) struct Ledgers(Vec<Ledger>);
+
+impl Ledgers {
+    pub(super) fn new(world: &World, input: &Input, start_us: u64) -> Self {
+        let own = Ledger::new(world, &input.before, &input.changes, start_us);
         let last = world.peers.iter().map(|peer| peer.location).max();
-        // Each location in hand takes some hundred bytes for each prefix.
-        for some in Vec::from_iter(1..=last.unwrap_or(0)).chunks(rayon::current_num_threads()) {
-            all.par_extend(some.par_iter().map(|&location| {
-                let ledger = ledger.seen_from(world, &current.input.before, location);
-                look(Evidence::new(world, &ledger, decoded).at(location, some.len()))
-            }));
-        }
-        all
+        let others = (1..=last.unwrap_or(0)).into_par_iter();
+        let mut all = Vec::from_par_iter(others.map(|it| own.seen_from(world, &input.before, it)));
+        all.insert(0, own);
+        Self(all)
     }
 
-    pub(super) fn check(&self, current: &Current, ledger: &Ledger) -> Verdict {
-        let verdicts = self.in_each_location(current, ledger, |evidence| evidence.check());
-        verdicts
-            .into_iter()
-            .fold(Verdict::default(), Verdict::merge)
+    /// That of the reflector's own location.
+    pub(super) fn own(&self) -> &Ledger {
+        &self.0[0]
     }
 
-    pub(super) fn propagation(
-        &self,
-        current: &Current,
-        ledger: &Ledger,
-        windows: &Windows,
-    ) -> Option<Propagation> {
-        let samples = self.in_each_location(current, ledger, |evidence| evidence.samples(windows));
-        Some(
-            samples
-                .into_iter()
-                .flatten()
-                .reduce(Samples::merge)?
-                .summary(),
-        )
+    fn each_location<'a>(
+        &'a self,
+        evidence: &'a Evidence,
+    ) -> impl ParallelIterator<Item = Evidence<'a>> {
+        let locations = self.0.par_iter().enumerate().with_max_len(1);
+        locations.map(|(location, ledger)| evidence.at(location, ledger))
+    }
+
+    pub(super) fn check(&self, evidence: &Evidence) -> Verdict {
+        let verdicts = self.each_location(evidence).map(|it| it.check());
+        verdicts.reduce(Verdict::default, Verdict::merge)
+    }
+
+    pub(super) fn time(&self, evidence: &Evidence, windows: &Windows) -> Option<Propagation> {
+        let samples = (self.each_location(evidence)).filter_map(|it| it.samples(windows));
+        samples.reduce_with(Samples::merge).map(Samples::summary)
     }
 }

@@ -4,6 +4,7 @@
 //! scenario ─► input ─► testbed (peers ⇄ reflector, faults) ─► recordings ─► checker ─► report
 //! ```
 
+mod converge;
 mod faults;
 mod figures;
 mod growth;
@@ -13,6 +14,7 @@ mod locations;
 mod machines;
 mod maintenance;
 mod phase;
+mod prompt;
 mod resets;
 mod scenario;
 mod testbed;
@@ -42,6 +44,8 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(30);
 /// A run in progress.
 struct Run {
     target: Target,
+    start: Instant,
+    time_limit: Duration,
     testbed: Testbed,
     world: World,
     workload: Workload,
@@ -95,6 +99,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
 
 impl Run {
     fn start(args: &RunArgs, scenario: &Scenario, text: &str) -> Result<Self> {
+        let start = Instant::now();
         let has_locations = scenario.peers.locations > 0;
         ensure!(
             !has_locations || args.target == Target::Stratus,
@@ -126,6 +131,8 @@ impl Run {
             .transpose()?;
         Ok(Self {
             target: args.target,
+            start,
+            time_limit: (scenario.time_limit_s).map_or(Duration::MAX, Duration::from_secs),
             testbed,
             workload: Workload::new(&mut world, &scenario.table, args.seed),
             world,

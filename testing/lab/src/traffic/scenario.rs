@@ -52,6 +52,8 @@ pub(super) struct Scenario {
     pub(super) keep_going: bool,
     /// How many times its value after half of the phases the peak memory may be at the end.
     pub(super) memory_growth_limit: Option<f64>,
+    /// The run fails if it is still waiting for the reflector after so long.
+    pub(super) time_limit_s: Option<u64>,
     draw: Option<Draw>,
     #[serde(default)]
     pub(super) limits: Limits,
@@ -276,6 +278,7 @@ impl Scenario {
         let steering = scenario.steering;
         (scenario.phases).retain(|phase| phase.steering.is_none_or(|it| it == steering));
         scenario.fabric = args.fabric.clone().unwrap_or(scenario.fabric);
+        scenario.time_limit_s = args.time_limit.or(scenario.time_limit_s);
         scenario.signed = args.signed;
         scenario.tcp_sack_prompt |= args.sack_prompt;
         scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);

@@ -12,7 +12,7 @@ use super::machines::Partners;
 use super::scenario::{Action, Scenario};
 use crate::peers::{Hosts, Identity, Order, PeerId, Recording, Status, now_us};
 use crate::reflector::{self, ASN, ROUTER_ID};
-use crate::world::{Feed, PRIMARY, Peer, relative_speed};
+use crate::world::{Feed, PRIMARY, Peer, slowed_read_limit};
 use crate::{Steering, Target};
 
 /// The fewest of which any one may be lost.
@@ -265,10 +265,8 @@ impl Testbed {
                 limit_reading(&|peer| Some(usize::from(peer % 2) * TRICKLE_BYTES_PER_S))
             }
             &Action::SlowDown {
-                read_mb_s: Some([least, most]),
-            } => limit_reading(&|peer| {
-                Some((1e6 * least * (most / least).powf(relative_speed(peer))) as usize)
-            }),
+                read_mb_s: Some(rates),
+            } => limit_reading(&|peer| Some(slowed_read_limit(peer, rates))),
             Action::SpeedUp => limit_reading(&|_| None),
             _ => Ok(()),
         }

@@ -7,23 +7,20 @@ use foldhash::HashSet;
 use super::Run;
 use super::phase::Current;
 use super::scenario::{Action, Step, micros};
-use crate::checker::{Evidence, Ledger, Windows};
+use crate::checker::{Evidence, Windows};
 
 /// Changes that are on their way when a fault strikes suffer from it too.
 const BEFORE_FAULT_US: u64 = 50_000;
 const AFTER_FAULT_US: u64 = 1_000_000;
 
 impl Run {
-    pub(super) fn windows(&self, current: &Current, ledger: &Ledger) -> Windows {
+    pub(super) fn windows(&self, current: &Current, evidence: &Evidence) -> Windows {
         let since_start = |at_us: u64| at_us.saturating_sub(current.start_us);
         let around = |at_us: u64| at_us.saturating_sub(BEFORE_FAULT_US)..at_us + AFTER_FAULT_US;
         let failures_us = self.faults.failures_us.iter().copied();
         Windows {
             faults_us: failures_us.map(since_start).map(around).collect(),
-            disturbance_us: disturbance_us(
-                current,
-                &Evidence::new(&self.world, ledger, &current.decoded),
-            ),
+            disturbance_us: disturbance_us(current, evidence),
             outage_end_us: (current.phase.outage).then(|| since_start(self.faults.healed_us)),
         }
     }

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 pub(crate) use mrt::replay;
 pub(crate) use policies::ExportPolicy;
-pub(crate) use population::{Feed, PRIMARY, Peer, PeersShape, populate, relative_speed};
+pub(crate) use population::{Feed, PRIMARY, Peer, PeersShape, populate, slowed_read_limit};
 pub(crate) use table::TableShape;
 pub(crate) use workload::{Spread, Workload};
 

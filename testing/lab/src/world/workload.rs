@@ -276,7 +276,12 @@ impl Workload {
 
     /// Ends each source's intents with a route that only it has. Losing paths change nothing for
     /// clients, so without it they could hold the right table before the input has been taken in.
-    pub(crate) fn add_end_markers(&mut self, world: &mut World, intents: &mut Vec<Intent>) {
+    pub(crate) fn add_end_markers(
+        &mut self,
+        world: &mut World,
+        intents: &mut Vec<Intent>,
+    ) -> Vec<PrefixId> {
+        let mut markers = Vec::new();
         let mut last_due_us = vec![None; world.peers.len()];
         for intent in intents
             .iter()
@@ -308,7 +313,9 @@ impl Workload {
                 smallvec![prefix],
                 Operation::Announce(route),
             ));
+            markers.push(prefix);
         }
+        markers
     }
 }
 

@@ -126,10 +126,14 @@ impl Partners {
     pub(crate) fn status(&mut self) -> Result<Vec<Status>> {
         self.each(has_peers, |one| match one.ask(&Question::Status)? {
             Answer::Status(status) => {
-                let last_us = status.last_update_us;
-                let last_us = last_us.saturating_add_signed(-one.clock.ahead_us);
+                let here = |at_us: u64| {
+                    at_us
+                        .saturating_add_signed(-one.clock.ahead_us)
+                        .min(now_us())
+                };
                 Ok(Status {
-                    last_update_us: last_us.min(now_us()),
+                    last_update_us: here(status.last_update_us),
+                    last_prompt_update_us: here(status.last_prompt_update_us),
                     ..status
                 })
             }
