@@ -104,9 +104,12 @@ impl Replay<'_> {
                 state.table.clear();
                 (state.table).extend((0..evidence.ledger.before.len() as PrefixId).map(first));
             }
-            part.updates().for_each(|(at_us, update)| {
-                self.verdict.advertisements += update.size() as u64;
-                self.take_paths(&mut state, (peer, view), (at_us, update), &mut violation);
+            part.in_batches(|batch| {
+                (state.cuts).fetch(batch, |prefix| state.table[prefix as usize].1);
+                for &(at_us, update) in batch {
+                    self.verdict.advertisements += update.size() as u64;
+                    self.take_paths(&mut state, (peer, view), (at_us, update), &mut violation);
+                }
             });
         }
         self.verdict.violations.extend(violation);

@@ -14,6 +14,8 @@ use crate::peers::{Messages, Recording, Trace};
 use crate::reflector::REFLECTOR;
 use crate::world::{ExportPolicy, NOTHING, PRIMARY, Path, PrefixId, Prefixes, Version, World};
 
+const BATCH: usize = 64;
+
 pub(crate) struct Decoded {
     updates: Vec<DecodedUpdate>,
     pub(crate) traces: Vec<Trace>,
@@ -43,8 +45,9 @@ impl DecodedUpdate {
         &self.prefixes[self.withdrawals as usize..self.size()]
     }
 
-    pub(super) fn prefixes(&self) -> impl Iterator<Item = PrefixId> {
-        self.prefixes[..self.size()].iter().copied()
+    #[inline]
+    pub(super) fn prefixes(&self) -> &[PrefixId] {
+        &self.prefixes[..self.size()]
     }
 
     /// Under ADD-PATH, each prefix with its path id and what is now held under that.
@@ -165,6 +168,19 @@ pub(super) struct DecodedTrace<'a> {
 }
 
 impl<'a> DecodedTrace<'a> {
+    /// Like [`Self::updates`], some dozens at a time.
+    pub(super) fn in_batches(self, mut take: impl FnMut(&[(u64, &'a DecodedUpdate)])) {
+        let mut batch = Vec::with_capacity(BATCH);
+        self.updates().for_each(|update| {
+            batch.push(update);
+            if batch.len() == BATCH {
+                take(&batch);
+                batch.clear();
+            }
+        });
+        take(&batch);
+    }
+
     /// Every UPDATE in order, with the time of its arrival.
     pub(super) fn updates(self) -> impl DoubleEndedIterator<Item = (u64, &'a DecodedUpdate)> {
         self.trace.runs.iter().flat_map(move |run| {

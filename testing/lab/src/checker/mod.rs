@@ -224,7 +224,8 @@ impl<'a> Evidence<'a> {
         let traces = self.peers.par_iter().flat_map(|(_, traces)| traces);
         let last = |part: &DecodedTrace| {
             let mut updates = part.updates().rev();
-            let (at_us, _) = updates.find(|(_, update)| update.prefixes().any(&counts))?;
+            let (at_us, _) =
+                updates.find(|(_, update)| update.prefixes().iter().copied().any(&counts))?;
             Some(at_us)
         };
         traces.filter_map(last).max()
@@ -347,21 +348,25 @@ impl Replay<'_> {
                         cut,
                     }));
             }
-            part.updates().for_each(|(at_us, update)| {
-                self.verdict.advertisements += update.size() as u64;
-                let echo = self.evidence.world.allow_frr_habits
-                    && update.path.version != NOTHING
-                    && update.path.source == peer.id;
-                // One violation for each peer says enough, and what follows may only repeat it.
-                if violation.is_none() && !echo {
-                    violation = self.check(peer, view, update, at_us).err();
-                }
-                if violation.is_some() || echo {
-                    self.hold(update.withdrawn(), NOTHING);
-                    self.hold(
-                        update.announced(),
-                        if echo { NOTHING } else { update.path.version },
-                    );
+            part.in_batches(|batch| {
+                self.cuts
+                    .fetch(batch, |prefix| self.table[prefix as usize].cut);
+                for &(at_us, update) in batch {
+                    self.verdict.advertisements += update.size() as u64;
+                    let echo = self.evidence.world.allow_frr_habits
+                        && update.path.version != NOTHING
+                        && update.path.source == peer.id;
+                    // One violation for each peer says enough, and what follows may only repeat it.
+                    if violation.is_none() && !echo {
+                        violation = self.check(peer, view, update, at_us).err();
+                    }
+                    if violation.is_some() || echo {
+                        self.hold(update.withdrawn(), NOTHING);
+                        self.hold(
+                            update.announced(),
+                            if echo { NOTHING } else { update.path.version },
+                        );
+                    }
                 }
             });
         }

@@ -20,6 +20,7 @@ use hashbrown::HashTable;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use super::decoded::DecodedUpdate;
 use super::ledger::{History, Ledger, State};
 use crate::reflector::View;
 use crate::world::{NOTHING, PrefixId, Version, World};
@@ -98,6 +99,23 @@ impl<'a> Cuts<'a> {
             last_move: None,
             add_path,
         }
+    }
+
+    /// Brings into the processor's cache the cuts that these UPDATEs will need. A replay would otherwise
+    /// wait for memory at each in turn, and here the reads overlap.
+    pub(super) fn fetch(
+        &self,
+        batch: &[(u64, &DecodedUpdate)],
+        cut_of: impl Fn(PrefixId) -> CutId,
+    ) {
+        let mut all = Vec::with_capacity(4 * batch.len());
+        for (_, update) in batch {
+            // An UPDATE's prefixes are mostly neighbours, and four cuts share a cache line.
+            all.extend(update.prefixes().chunks(4).map(|four| four[0]));
+        }
+        all.iter_mut().for_each(|it| *it = cut_of(*it));
+        let told = all.iter().map(|&cut| self.cuts[cut as usize].last_told);
+        std::hint::black_box(told.fold(0, u32::wrapping_add));
     }
 
     /// Moves on from a cut so as to explain that a client was `told` a route, or nothing.
