@@ -166,6 +166,21 @@ fn hand_over(withdrawal_ms: u64) -> Story {
 }
 
 #[test]
+fn the_last_route_is_awaited_at_each_prompt_peer_that_may_see_it() {
+    let has_come = |story: Story| {
+        let last = story.world.table[0].clone();
+        let decoded = [Decoded::new(&story.world, story.recording)];
+        prompt_peers_got(&story.world, &decoded, &last)
+    };
+    let begun = || three_versions().hears(A, &[]).hears(CLIENT, &[(31, 3)]);
+    assert!(has_come(begun().hears(OTHER_CLIENT, &[(40, 3)])));
+    let mut story = begun().hears(OTHER_CLIENT, &[(40, 2)]);
+    story.world.peers[usize::from(OTHER_CLIENT)].read_limit = Some(1000);
+    assert!(has_come(story));
+    assert!(!has_come(begun().hears(OTHER_CLIENT, &[(40, 2)])));
+}
+
+#[test]
 fn changes_may_be_passed_on_or_merged() {
     let story = three_versions().hears(CLIENT, &[(11, 1), (21, 2), (31, 3)]);
     story.hears(OTHER_CLIENT, &[(40, 3)]).passes();

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
-use foldhash::HashMap;
 use rig::{Layout, NodeRef, Plan, RelayCounters, Rig, Role, SERVICE_V4, Site};
 
 use super::input::Scripts;
@@ -12,7 +11,7 @@ use super::machines::Partners;
 use super::scenario::{Action, Scenario};
 use crate::peers::{Hosts, Identity, Order, PeerId, Recording, Status, now_us};
 use crate::reflector::{self, ASN, ROUTER_ID};
-use crate::world::{Feed, PRIMARY, Peer, slowed_read_limit};
+use crate::world::{Feed, PRIMARY, Peer, deal_clients, slowed_read_limit};
 use crate::{Steering, Target};
 
 /// The fewest of which any one may be lost.
@@ -51,23 +50,14 @@ pub(super) struct Usage {
 }
 
 /// The large sources get hosts of their own, so that reading for many clients does not make a change late.
-/// A host stores each distinct UPDATE once, so clients with the same policy stay together.
 fn host_indexes(peers: &[Peer], cores: usize) -> Vec<usize> {
     let sources = peers.iter().filter(|peer| !peer.timed).count();
     let for_sources = sources.div_ceil(16).min(cores.div_ceil(8));
     let for_clients = (peers.len() - sources).div_ceil(40).min(cores.div_ceil(2));
-    let mut groups = HashMap::default();
-    for peer in &peers[sources..] {
-        let next = groups.len();
-        groups.entry((peer.policy, peer.add_path)).or_insert(next);
-    }
-    let host_of = |(n, peer): (usize, &Peer)| match groups.get(&(peer.policy, peer.add_path)) {
-        _ if n < sources => n % for_sources,
-        // Of two neighbours one edits, and so costs its host more.
-        Some(group) if groups.len() >= 2 * for_clients => for_sources + group / 2 % for_clients,
-        _ => for_sources + n % for_clients,
-    };
-    peers.iter().enumerate().map(host_of).collect()
+    let of_clients = deal_clients(&Vec::from_iter(&peers[sources..]), for_clients);
+    let of_sources = (0..sources).map(|n| n % for_sources);
+    let of_clients = of_clients.into_iter().map(|host| for_sources + host);
+    of_sources.chain(of_clients).collect()
 }
 
 impl Testbed {

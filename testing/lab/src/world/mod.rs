@@ -20,7 +20,9 @@ use smallvec::SmallVec;
 
 pub(crate) use mrt::replay;
 pub(crate) use policies::ExportPolicy;
-pub(crate) use population::{Feed, PRIMARY, Peer, PeersShape, populate, slowed_read_limit};
+pub(crate) use population::{
+    Feed, PRIMARY, Peer, PeersShape, deal_clients, populate, slowed_read_limit,
+};
 pub(crate) use table::TableShape;
 pub(crate) use workload::{Spread, Workload};
 

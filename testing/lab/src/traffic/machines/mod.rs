@@ -27,7 +27,7 @@ pub(super) use partners::Partners;
 
 use super::scenario::{Action, Scenario};
 use crate::peers::{Recording, Status};
-use crate::world::{Feed, Peer};
+use crate::world::{Feed, Peer, deal_clients};
 use crate::{RunArgs, Steering, Target};
 
 /// Where the checker's host waits for its partners.
@@ -120,16 +120,19 @@ impl Machines {
             return Ok(None);
         }
         let here = self.here()?;
-        let host_of = |peer: &Peer| match (peer.feed, &self.peer_hosts[1..]) {
-            (Feed::Silent, rest @ [_, ..]) => rest[usize::from(peer.id) % rest.len()],
-            _ => self.peer_hosts[0],
-        };
-        let own = peers.iter().filter(|peer| host_of(peer) == here);
+        let partners = &self.peer_hosts[1..];
+        let (listeners, mut own): (Vec<_>, Vec<_>) =
+            (peers.iter()).partition(|peer| peer.feed == Feed::Silent && !partners.is_empty());
+        own.retain(|_| here == self.peer_hosts[0]);
+        let dealt = listeners
+            .iter()
+            .zip(deal_clients(&listeners, partners.len()));
+        own.extend(dealt.filter_map(|(peer, host)| (partners[host] == here).then_some(peer)));
         Ok(Some(Site {
             node_hosts: self.node_hosts.clone(),
             peer_hosts: self.peer_hosts.clone(),
             here,
-            peers: own.map(|peer| peer.address).collect(),
+            peers: own.iter().map(|peer| peer.address).collect(),
             mtu: self.mtu,
         }))
     }
