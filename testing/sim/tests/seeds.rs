@@ -47,9 +47,8 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Bug 1710 is open.
+/// Bug 1710.
 #[test]
-#[should_panic(expected = "broke I1: n2 ACKs 173790 of p1")]
 fn a_former_owner_with_an_old_map_is_silent_after_a_lease() {
     assert_all_pass(&[641000300]);
 }

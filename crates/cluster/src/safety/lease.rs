@@ -7,10 +7,14 @@
 //! A standby does not wait for that. What the old owner can still send was committed before, so it
 //! is the same as what the new owner sends (I2). Only what starts a session's stream anew must
 //! wait: giving up its slot, and founding another generation.
+//!
+//! A suspended node keeps its tenure, and may hear heartbeats while the log does not reach it. So a lease also takes
+//! every change of placement but the [latest](Placements), and a former owner falls silent as soon as a minority does (I1).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use ids::{NodeId, Tenure};
+use ids::{LogIndex, NodeId, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::safety::state::State;
@@ -61,6 +65,40 @@ impl Grant {
     }
 }
 
+/// The changes of placement that a leader has applied, which its followers have [`QUORUM_LASTS`] to get.
+pub(crate) struct Placements {
+    /// The log's end at the election. Nobody knows how old the entries up to there are.
+    inherited: LogIndex,
+    /// The last change that is older than that.
+    overdue: LogIndex,
+    /// The later ones, each with the leader's uptime.
+    recent: VecDeque<(Duration, LogIndex)>,
+}
+
+impl Placements {
+    pub(crate) fn new(inherited: LogIndex) -> Placements {
+        Placements {
+            inherited,
+            overdue: LogIndex(0),
+            recent: VecDeque::new(),
+        }
+    }
+
+    /// Takes in the entry of the `latest` change, and returns how much of the log a lease takes.
+    pub(crate) fn required(&mut self, latest: LogIndex, uptime: Duration) -> LogIndex {
+        if latest > self.recent.back().map_or(self.overdue, |it| it.1) {
+            self.recent.push_back((uptime, latest));
+        }
+        while let Some(&(applied_at, index)) = self.recent.front()
+            && uptime >= applied_at + QUORUM_LASTS
+        {
+            self.overdue = index;
+            self.recent.pop_front();
+        }
+        self.overdue.max(latest.min(self.inherited))
+    }
+}
+
 /// Whether leases may be granted, given the age of the last heartbeat that each node has answered.
 ///
 /// Besides a quorum this takes half of the record's voters, which differ from the roster while
@@ -74,4 +112,15 @@ pub(crate) fn may_grant(state: &State, age: impl Fn(NodeId) -> Option<Duration>)
 pub(crate) fn has_prompt_quorum(state: &State, age: impl Fn(NodeId) -> Option<Duration>) -> bool {
     let is_recent = |node| age(node).is_some_and(|age| age < QUORUM_LASTS);
     (state.roster).has_quorum(|node, voter| state.is_current(node, voter) && is_recent(node))
+}
+
+#[test]
+fn a_lease_takes_the_placements_of_earlier_terms_at_once_and_later_ones_after_a_while() {
+    let mut placements = Placements::new(LogIndex(10));
+    let mut required =
+        |latest, ms| (placements.required(LogIndex(latest), Duration::from_millis(ms))).0;
+    assert_eq!([required(5, 0), required(8, 1)], [5, 8]);
+    assert_eq!([required(20, 100), required(30, 499)], [10, 10]);
+    assert_eq!([required(30, 500), required(40, 898)], [20, 20]);
+    assert_eq!([required(40, 899), required(40, 9000)], [30, 40]);
 }
