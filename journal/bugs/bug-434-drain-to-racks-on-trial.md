@@ -17,7 +17,7 @@ All are told, since the peer may have tried two. Until a minute after its trial,
 
 **The cost.** A peer that is silent for some seconds and returns looks the same. With three nodes it can bar the drain of one for the trial and a minute, and so can a hostile peer again and again. `--force` overrides that. A dead peer bars nothing.
 
-**What is left.** Under `link` doors stay where they work, so a node is never tried again, and after the minute it counts as sound. We first meant to keep the evidence until the node had held a door again,
+**What was left.** Under `link` doors stay where they work, so a node is never tried again, and after the minute it counts as sound. We first meant to keep the evidence until the node had held a door again,
 but then one flapping client would have barred a drain for good. A restart forgets it too.
 
 ## An attempt at the rest, which failed
@@ -33,4 +33,8 @@ Under `link` a node [kept the evidence](../../experiments/ingress-searches.patch
 
 So two short outages of the router, however far apart, would make SIGTERM wait for ever on a sound cluster. The cluster sees the same in both stories: silence, a failover, and then answers.
 Only giving those nodes the ingress again tells them apart, and that is what the drain does. To undo the drain then, as for [bug 439](bug-439-drained-node-is-the-only-way.md), would come after the operator has been told
-that the node can be stopped, and would let any dead peer undrain a node. `late_drain_gives_ingress_to_a_deaf_port` is expected to fail.
+that the node can be stopped, and would let any dead peer undrain a node.
+
+## The fix of the rest
+
+The operator is now told only after [the peers have been heard without the node](../peer-check.md). The tests are `the_only_node_that_hears_some_peers_may_not_stop`, and the case `late_drain_gives_ingress_to_a_deaf_port`.

@@ -149,6 +149,33 @@ pub enum Answers {
     Some,
 }
 
+/// How many sessions lack an answer from their peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerCensus {
+    /// The last [`Map::peer_probes`](crate::Map::peer_probes) that all the sessions have acted on.
+    pub probes: u32,
+    /// Those with [`Answers::Awaited`].
+    pub awaited: u32,
+    /// Those with [`Answers::None`].
+    pub silent: u32,
+}
+
+impl PeerCensus {
+    /// That of both sets of sessions.
+    pub fn and(self, other: PeerCensus) -> PeerCensus {
+        PeerCensus {
+            probes: self.probes.min(other.probes),
+            awaited: self.awaited.saturating_add(other.awaited),
+            silent: self.silent.saturating_add(other.silent),
+        }
+    }
+}
+
+/// Among thousands of `peers` some are always dying, so the silence of this many is no evidence against a node.
+pub fn silent_by_chance(peers: usize) -> usize {
+    if peers > 5_000 { peers / 1_000 } else { 0 }
+}
+
 /// How many datagrams a link has carried, and how many of them were lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {

@@ -11,7 +11,7 @@ use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
-use crate::health::{LinkFault, LinkQuality, PathEvidence, PeerPaths};
+use crate::health::{LinkFault, LinkQuality, PathEvidence, PeerCensus, PeerPaths};
 use crate::links::lane::Lane;
 use crate::links::neighbours::Hello;
 use crate::load::Load;
@@ -148,6 +148,7 @@ pub(crate) struct Ack {
     pub(crate) table_complete: bool,
     pub(crate) peer_paths: PeerPaths,
     pub(crate) path_evidence: [PathEvidence; 2],
+    pub(crate) peer_census: PeerCensus,
     /// Its worker's advertisement interval.
     pub(crate) interval: Duration,
     /// What is wrong with its links to other nodes just now.

@@ -73,6 +73,7 @@ fn run(seed: u64) -> usize {
         let progress = Progress {
             applied: LogIndex(u64::MAX),
             table_complete: true,
+            peer_census: Default::default(),
             path_evidence: Default::default(),
             peer_paths: [PeerPath::Up; 2],
             ..Progress::default()

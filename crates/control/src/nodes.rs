@@ -1,6 +1,6 @@
 //! The nodes as an operator sees them: their health, their share of the work, and how far a drain has come.
 
-use cluster::{Map, NodeId, Redundancy, Role, Status};
+use cluster::{Map, NodeId, NodeState, Redundancy, Role, Status};
 use node::observe::Stats;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -145,6 +145,10 @@ pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) 
     let redundancy = reported(&status.redundancy, &wrong_addresses);
     let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
     let with_plans = |&id: &NodeId| Node {
+        state: state_name(match redundancy.unchecked.contains(&id) {
+            true => NodeState::Draining,
+            false => map.state(id),
+        }),
         fault: (finding(id).filter(|_| !redundancy.unconfirmed.contains_key(&id)))
             .map(|it| it.to_string()),
         suspicion: (finding(id).zip(redundancy.unconfirmed.get(&id)))
@@ -187,7 +191,7 @@ pub fn node(map: &Map, id: NodeId) -> Node {
     let node = map.settings.nodes.iter().find(|node| node.name == name);
     let standbys = map.slots.iter().flat_map(|slot| slot.copies().skip(1));
     Node {
-        state: format!("{:?}", map.state(id)).to_lowercase(),
+        state: state_name(map.state(id)),
         zone: node.and_then(|node| node.zone.clone()),
         slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
         standby_slots: standbys.filter(|&node| node == id).count(),
@@ -202,6 +206,10 @@ pub fn node(map: &Map, id: NodeId) -> Node {
         stats: None,
         name,
     }
+}
+
+pub(crate) fn state_name(state: NodeState) -> String {
+    format!("{state:?}").to_lowercase()
 }
 
 fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {

@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+pub(crate) use cluster::IN_FLIGHT;
+
 /// How often a node's coarse timers run.
 pub const TICK: Duration = Duration::from_millis(50);
 
@@ -19,8 +21,6 @@ pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(60);
 
 /// How long a stalled session keeps the way that has worked. Going back costs two timeouts if it fails.
 pub(crate) const DETOUR_TIME: Duration = Duration::from_secs(10);
-/// For so long after a door has moved, frames may still come through its last holder.
-pub(crate) const IN_FLIGHT: Duration = Duration::from_millis(250);
 
 /// The time between two ticks.
 #[derive(Clone, Copy)]

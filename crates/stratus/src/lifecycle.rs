@@ -245,7 +245,8 @@ pub(crate) async fn leave(handle: &Handle) {
         let reason = if is_led && anybody_serves {
             last_served = Instant::now();
             let needed = status.redundancy.needed.get(&me);
-            needed.map_or("its work is moving to other nodes", String::as_str)
+            let usual = "its work is moving to other nodes, and the peers must be heard without it";
+            needed.map_or(usual, String::as_str)
         } else if last_served.elapsed().max(status.leaderless_for) < limit {
             "no majority serves the sessions, but they go on if one returns within their hold time"
         } else {

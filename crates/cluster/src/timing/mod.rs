@@ -33,6 +33,12 @@ pub(crate) const CALM_AFTER: Duration = Duration::from_secs(5);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// Damping forgets one failure for each such period without another.
 pub(crate) const DAMPING_DECAY: Duration = Duration::from_secs(30);
+/// For so long after an ingress address has moved, frames may still come through its last holder.
+pub const IN_FLIGHT: Duration = Duration::from_millis(250);
+/// How long a withdrawal of the service address is given to cross the fabric.
+pub const CONVERGENCE: Duration = Duration::from_secs(1);
+/// An ingress failover lasts long enough for the next holder to be blamed, so that the address goes on to a third.
+pub const INGRESS_FAILOVER: Duration = Duration::from_secs(5);
 /// A shorter round trip is no distance, and saving one is not worth any effort.
 pub(crate) const ONE_ROOM: Duration = Duration::from_millis(2);
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use stratus_cluster::{
     Content, Declaration, Epoch, Event, Holder, Load, LogIndex, Map, MapVersion, NodeId, NodeLoad,
-    PathEvidence, PeerPath, PeerPaths, Progress, Request, RouteBytes, ShardId, SlotId, Tenure,
+    PathEvidence, PeerCensus, PeerPath, PeerPaths, Progress, Request, RouteBytes, ShardId, SlotId,
+    Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -197,6 +198,10 @@ impl Worker {
             longest_hold_time: self.health.longest_hold_time,
             waiting_for: self.health.waiting_for.clone(),
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
+            peer_census: PeerCensus {
+                probes: self.map.as_ref().map_or(0, |map| map.peer_probes),
+                ..PeerCensus::default()
+            },
             path_evidence: [self.health.evidence, PathEvidence::default()],
             peer_paths: self.health.peer_paths(),
         })];

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cluster::{Answers, Lane, NodeId, PathEvidence, PeerPath, PeerPaths, Progress};
+use cluster::{Answers, Lane, NodeId, PathEvidence, PeerCensus, PeerPath, PeerPaths, Progress};
 
 use crate::bus::Threads;
 use crate::bus::messages::ToApplying;
@@ -32,6 +32,8 @@ pub(super) struct Health {
     failed_at: [Instant; 2],
     /// By group: its sessions' longest hold time, whether their peers answer, and what they have delivered.
     sessions: BTreeMap<usize, (u16, [Answers; 2], Deliveries)>,
+    /// By group.
+    censuses: BTreeMap<usize, PeerCensus>,
 }
 
 impl Health {
@@ -49,6 +51,7 @@ impl Health {
             new_routes: [true; 2],
             failed_at: [now; 2],
             sessions: BTreeMap::new(),
+            censuses: BTreeMap::new(),
         }
     }
 
@@ -74,7 +77,9 @@ impl Health {
                 longest_hold_time,
                 delivered_at,
                 answers,
+                census,
             } => {
+                self.censuses.insert(group, census);
                 self.sessions
                     .insert(group, (longest_hold_time, answers, delivered_at));
             }
@@ -84,6 +89,7 @@ impl Health {
 
     pub(super) fn forget_sessions(&mut self) {
         self.sessions.clear();
+        self.censuses.clear();
     }
 
     /// Vouches for the node, if every thread has ticked either lately or since the last time.
@@ -120,6 +126,8 @@ impl Health {
                     answers: groups().map(|(_, it, _)| it[ip]).max().unwrap_or_default(),
                 }
             }),
+            peer_census: (self.censuses.values().copied().reduce(PeerCensus::and))
+                .unwrap_or_default(),
             waiting_for: overdue.into_iter().collect(),
             peer_paths: self.peer_paths,
             interval: self.interval,

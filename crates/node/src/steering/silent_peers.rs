@@ -7,11 +7,6 @@ use std::time::Instant;
 
 use super::trial::REST;
 
-/// Up to so many peers in the cluster, one silent peer is enough for a failover.
-const CROWD: usize = 5_000;
-/// Beyond that, one in so many of the cluster's peers must be silent at one owner.
-const PEERS_PER_WITNESS: usize = 1_000;
-
 /// Those of this node's sessions, each with when it last reported its peer's silence.
 #[derive(Default)]
 pub(super) struct SilentPeers(BTreeMap<IpAddr, Instant>);
@@ -26,7 +21,7 @@ impl SilentPeers {
     ) -> bool {
         self.0.insert(peer, now);
         // A quarter of those that come in by one node are always enough.
-        peers <= CROWD || self.0.len() >= peers / PEERS_PER_WITNESS.max(4 * nodes * nodes)
+        self.0.len() >= cluster::silent_by_chance(peers).min(peers / (4 * nodes * nodes).max(1))
     }
 
     pub(super) fn hear(&mut self, peer: IpAddr) {
@@ -48,7 +43,7 @@ fn steady_deaths_in_a_crowd_cause_no_failover_and_a_fault_that_silences_many_doe
         silent.tick(now);
         assert!(!silent.add(peer(number), (20_000, 5), now));
     }
-    assert!(silent.add(peer(999), (CROWD, 5), now));
+    assert!(silent.add(peer(999), (5_000, 5), now));
     assert_eq!(
         (0..20).find(|&it| silent.add(peer(it), (20_000, 5), now)),
         Some(9)

@@ -21,8 +21,7 @@ use crate::view::View;
 
 /// Longer than our TCP ever waits between two tries.
 pub(super) const REST: Duration = Duration::from_millis(1500);
-/// Long enough for the next holder to be accused, so that the door goes on to a third.
-pub(super) const TRIAL: Duration = Duration::from_secs(5);
+pub(super) const TRIAL: Duration = cluster::INGRESS_FAILOVER;
 /// If a peer has answered at the next holder, or none can have.
 pub(super) const LONG_TRIAL: Duration = Duration::from_secs(20);
 pub(super) const MOST_ACCUSED: usize = 2;

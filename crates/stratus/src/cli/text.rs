@@ -110,7 +110,7 @@ pub(super) fn summary(summary: &Summary) -> String {
     }
     for node in &cluster.last_resorts {
         text += &format!(
-            "Last resort: {node} is drained, but works until another node reaches the peers as well\n"
+            "Last resort: {node} is drained, but works until another node is known to reach the peers as well\n"
         );
     }
     for node in &cluster.non_voters {

@@ -82,6 +82,7 @@ impl Membership {
                 && progress.snapshot == self.snapshot,
             peer_paths: progress.peer_paths,
             path_evidence: progress.path_evidence,
+            peer_census: progress.peer_census,
             interval: progress.interval,
             faulty_links: self.faulty_links(&progress.waiting_for, local),
             silent_for: self.time_silent_links(local),

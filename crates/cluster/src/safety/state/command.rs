@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use ids::{Epoch, Incarnation, LogIndex, MapVersion, NodeId, ShardId, SlotId, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::PeerCheck;
 use super::reports::Report;
 use crate::change::{Change, Ticket};
 use crate::health::Fault;
@@ -48,6 +49,8 @@ pub(crate) enum Command {
     /// Some of a long configuration, for a submission that is to come.
     Piece(Piece),
     Submission(Submission, Findings),
+    /// Takes the check of a departing node to this stage.
+    PeerCheck(NodeId, PeerCheck),
     /// Lets a process exit, if the nodes that have just answered the leader can do without it.
     LetGo {
         node: NodeId,

@@ -252,6 +252,7 @@ pub(super) fn describe_doubts(reports: &Reports) -> impl Iterator<Item = String>
             Doubt::NoAnswers => {
                 "none of them answers, and probes cannot tell which side of a cut has the router"
             }
+            Doubt::Silence => "none of them answers",
         };
         Some(format!("no node is known to reach {peers}: {why}"))
     })

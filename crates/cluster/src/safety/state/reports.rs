@@ -48,6 +48,8 @@ pub(crate) enum Doubt {
     NoProbes,
     /// Probes blame some nodes, and no peer answers the others. Across a cut, probes cannot tell which side has the router.
     NoAnswers,
+    /// No peer answers, and a drained node has not been tried, or has not helped so far.
+    Silence,
 }
 
 impl Grades {
@@ -150,6 +152,10 @@ impl Reports {
         grades.iter_mut().for_each(|it| it.route_is_new = true);
     }
 
+    pub(crate) fn has_doubts(&self) -> bool {
+        self.doubts.iter().any(Option::is_some)
+    }
+
     pub(crate) fn grades(&self, node: NodeId) -> [Grades; 2] {
         (self.grades.get(&node).copied()).unwrap_or([Grades::SOUND; 2])
     }
@@ -161,6 +167,11 @@ impl Reports {
     /// The work that a slot makes for its owner, in sessions.
     pub(crate) fn weight(&self, slot: SlotId) -> u64 {
         u64::from(self.sessions(slot)) + self.slot(slot.0.into()).bytes / ROUTE_BYTES_PER_SESSION
+    }
+
+    /// About how many the cluster has.
+    pub(crate) fn session_count(&self) -> usize {
+        self.sessions.values().map(|&it| it as usize).sum()
     }
 
     fn sessions(&self, slot: SlotId) -> u32 {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use cluster::Answers;
+use cluster::{Answers, PeerCensus};
 
 use super::Slots;
 use crate::sessions::session::Session;
@@ -14,6 +14,7 @@ pub(crate) struct Contact {
     /// If there are peers behind a gateway: when one last acknowledged bytes from our own port.
     pub(crate) delivered_at: [Option<Option<Instant>>; 2],
     pub(crate) answers: [Answers; 2],
+    pub(crate) census: PeerCensus,
 }
 
 impl Contact {
@@ -22,6 +23,7 @@ impl Contact {
             longest_hold_time: self.longest_hold_time.max(other.longest_hold_time),
             delivered_at: [0, 1].map(|it| self.delivered_at[it].max(other.delivered_at[it])),
             answers: [0, 1].map(|it| self.answers[it].max(other.answers[it])),
+            census: self.census.and(other.census),
         }
     }
 }
@@ -42,7 +44,7 @@ impl super::owner::Owner {
 impl Slots {
     pub(crate) fn contact(&self, now: Instant) -> Contact {
         let of = |session| self.contact_of(session, now);
-        self.owned.values().fold(Contact::default(), |all, owner| {
+        let mut contact = self.owned.values().fold(Contact::default(), |all, owner| {
             let lasting = owner.sessions.summary.contact.get_or_init(|| {
                 let mut it =
                     (owner.sessions.iter().filter_map(of)).fold(Contact::default(), Contact::and);
@@ -54,13 +56,16 @@ impl Slots {
                         Answers::NotAsked
                     }
                 });
+                it.census = PeerCensus::default();
                 it
             });
             let doubtful = (owner.sessions.awake()).filter(|it| !it.transport.is_answered());
             doubtful
                 .filter_map(of)
                 .fold(all.and(*lasting), Contact::and)
-        })
+        });
+        contact.census.probes = self.view.map.peer_probes;
+        contact
     }
 
     fn contact_of(&self, session: &Session, now: Instant) -> Option<Contact> {
@@ -72,7 +77,10 @@ impl Slots {
         };
         let version = usize::from(peer.is_ipv6());
         if session.fsm.has_connection() {
-            contact.answers[version] = session.transport.answers(now);
+            let answers = session.transport.answers(now);
+            contact.answers[version] = answers;
+            contact.census.awaited = u32::from(answers == Answers::Awaited);
+            contact.census.silent = u32::from(answers == Answers::None);
         }
         if !(self.view.config.steering.on_link.iter()).any(|it| it.contains(&peer)) {
             contact.delivered_at[version] = Some(session.transport.delivered_at());

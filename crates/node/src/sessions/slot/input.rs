@@ -50,6 +50,9 @@ impl Slots {
         if view.map.doors != old.map.doors {
             (self.sessions_mut()).for_each(|session| session.handle_door_move(now));
         }
+        if view.map.peer_probes != old.map.peer_probes {
+            (self.sessions_mut()).for_each(|session| session.probe_peer(now));
+        }
         if view.tenure() != old.tenure() {
             self.samples = Samples::default();
         }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Three peers come in by each rack, and one of rack 1 over IPv6.
-fn routed(plan: &mut Plan) {
+pub(super) fn routed(plan: &mut Plan) {
     (plan.routed, plan.near_rack, plan.dual_stack) = (true, None, true);
     plan.zones = Some(RACKS);
     while plan.peers.len() < 9 {
@@ -31,7 +31,7 @@ fn routed(plan: &mut Plan) {
     plan.peers[4].extras.over_ipv6 = true;
 }
 
-fn deaf(nodes: Vec<usize>, scope: Scope, over: usize) -> Defect {
+pub(super) fn deaf(nodes: Vec<usize>, scope: Scope, over: usize) -> Defect {
     Defect {
         nodes,
         outward: false,
