@@ -10,4 +10,4 @@
 
 **The test.** The case `returned_node_has_ends_told_twice.py`.
 
-**The cost.** Bug 1456 is open again.
+**The cost.** Bug 1456 was open again, until it got another fix.

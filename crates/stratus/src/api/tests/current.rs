@@ -384,7 +384,9 @@ async fn a_follower_is_told_once_of_each_silence_of_a_node_in_service() {
     }
     bench.machines[2].is_deaf = false;
     bench.kill(1);
-    assert!(!told(&mut bench, 15).await.contains("missing"));
+    let after_death = told(&mut bench, 15).await;
+    assert_eq!(after_death.matches("missing").count(), 1);
+    assert!(after_death.contains("the last events of n1 may be missing"));
     bench.start(1);
     assert!(!told(&mut bench, 15).await.contains("missing"));
 }
