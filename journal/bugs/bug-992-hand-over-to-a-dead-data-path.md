@@ -18,7 +18,11 @@ node or between isolated ports. A probe through the router comes back to the old
 **Wrong guesses.** To hand the sessions back if no peer acknowledges: that takes a whole copy of the routes, which can outlast a hold time.
 [A first version](../../experiments/shadow-probes.patch) barred sound hand-overs (bugs 1202 and 1203), and probed at every retry, also in `upgrade check`.
 
-**Why the rest stays.** `FILTER=router` shows it, and is expected to fail. A filter on the router acts on packets from the service address, and every answer to those goes to the old cluster until the hand-over commits.
+**The fix of the rest.** `upgrade run` refuses new nodes whose MAC no old node has, unless it has `--force` or goes back to a cluster that has released the sessions. That needs no probe, and nothing from the old release.
+New machines are safely added to the old cluster first, which has probes and failover. The earlier advice to run `doctor --config` was wrong: it asks the gateway only by ARP and neighbour discovery.
+The tests are `FILTER=router`, and the case `way_back_needs_no_force`. A way back that has once been called off needs `--force`, as that cluster is then a shadow.
+
+**Why no check can tell.** A filter on the router acts on packets from the service address, and every answer to those goes to the old cluster until the hand-over commits.
 A shadow can thus learn of it only from the old cluster, which 0.2.0 cannot tell it, or by taking the ingress, which cuts the sessions off. Between later releases, a probe that the old cluster reports would do
 for a router that sends probes back. After the commit the old cluster's copy is out of date at the first acknowledged byte, so it cannot simply resume.
 

@@ -30,7 +30,7 @@ def check(net):
 
     old, new = side("a", 0, "198.18.0.254"), side("b", 3, "198.18.0.253", "--shadow")
     peer = connect(net, "198.19.0.1", (V4,))
-    status, told = net.stratus("n3", "upgrade", "run", "--node", "n0", "--timeout", "10s", "--from", old.file, "--to", new.file)
+    status, told = net.stratus("n3", "upgrade", "run", "--force", "--node", "n0", "--timeout", "10s", "--from", old.file, "--to", new.file)
     say(told)
     return [f"the hand-over is refused: {' '.join(told.split())}"] * bool(status) + ["the session ended"] * bool(peer.ended)
 

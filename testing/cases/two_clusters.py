@@ -158,6 +158,7 @@ class Pair:
 
     def __init__(self, net, layout, clients="", rest="", sizes=(3, 3)):
         self.net, self.record, self.read = net, pathlib.Path(net.write("wire.log", "")), 0
+        self.vouches_for_ports = layout != "same"
         multiprocessing.get_context("fork").Process(target=capture, args=[self.record], daemon=True).start()
         steering = f'gateways = ["198.18.0.254", "2001:db8::fe"]\non_link = {json.dumps(ON_LINK)}'
         text = fabric(net, True) if layout == "routed" else segment(net, sizes[0], steering)
@@ -196,7 +197,8 @@ class Pair:
     def command(self, verb="run", *words, sides=None):
         old, new = sides or (self.old, self.new)
         inside = ["nsenter", f"--net=/run/netns/{new.hosts[0]}", STRATUS, "upgrade", verb, "--node", "n0", "--timeout", "20s"]
-        words = [*inside, "--from", old.file, "--to", new.file, *words]
+        force = ["--force"] * (verb == "run" and self.vouches_for_ports)
+        words = [*inside, "--from", old.file, "--to", new.file, *force, *words]
         return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def hand_over(self, at=None, strike=None, words=()):

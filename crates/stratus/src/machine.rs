@@ -16,12 +16,21 @@ pub(crate) fn memory_bytes() -> io::Result<usize> {
     })
 }
 
+/// The memory that all control groups share.
+pub(crate) fn physical_bytes() -> io::Result<usize> {
+    physical_bytes_by(|file| fs::read_to_string(file).ok())
+}
+
 /// A container may show a smaller machine in `/proc/meminfo`, and the packaged unit hides that file.
-fn memory_bytes_by(read: impl Fn(&Path) -> Option<String>) -> io::Result<usize> {
+fn physical_bytes_by(read: impl Fn(&Path) -> Option<String>) -> io::Result<usize> {
     let meminfo = read(Path::new("/proc/meminfo")).unwrap_or_default();
     let line = meminfo.lines().find_map(|it| it.strip_prefix("MemTotal:"));
     let kib = line.and_then(|line| line.split_whitespace().next()?.parse::<usize>().ok());
-    let machine = kib.map_or_else(crate::sys::memory_bytes, |kib| Ok(kib << 10))?;
+    kib.map_or_else(crate::sys::memory_bytes, |kib| Ok(kib << 10))
+}
+
+fn memory_bytes_by(read: impl Fn(&Path) -> Option<String>) -> io::Result<usize> {
+    let machine = physical_bytes_by(&read)?;
     let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
     Ok(lowest_limit(&groups, read).map_or(machine, |limit| limit.min(machine)))
 }

@@ -250,6 +250,7 @@ impl Rig {
             &to.1,
         ]);
         command.args([Path::new("--from"), &from.0, Path::new("--to"), &to.0]);
+        command.args(self.racks.is_some().then_some("--force"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = self.namespace_of(0).spawn(command)?;
         let (id, mut said) = (Pid::from_raw(child.id() as i32), String::new());

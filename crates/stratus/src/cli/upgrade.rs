@@ -29,6 +29,9 @@ pub(super) enum Upgrade {
         /// Do not test whether the new nodes' ports pass packets from the service addresses
         #[arg(long)]
         no_probes: bool,
+        /// Go ahead although new nodes have ports that have never carried a session
+        #[arg(long)]
+        force: bool,
     },
     /// Let a silent cluster speak, with no sessions, when the other is gone for good
     Force {
@@ -68,6 +71,7 @@ pub(super) struct Clusters {
 
 pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<()> {
     const DAY: Duration = Duration::from_secs(86_400);
+    let is_forced = matches!(what, Upgrade::Run { force: true, .. });
     let (it, is_check, allowed, longest_pause, probes) = match what {
         Upgrade::Check(clusters) => (clusters, true, 0, Duration::ZERO, false),
         Upgrade::Run {
@@ -75,6 +79,7 @@ pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<(
             allow_differences,
             max_pause,
             no_probes,
+            ..
         } => (clusters, false, allow_differences, max_pause, !no_probes),
         Upgrade::Force { to, node, force } => {
             anyhow::ensure!(
@@ -96,6 +101,7 @@ pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<(
         old: (it.from, it.from_node.unwrap_or(it.node.clone())),
         new: (it.to, it.node),
         is_check,
+        is_forced,
         probes,
         allowed_differences: allowed as usize,
         longest_pause: longest_pause.min(DAY),

@@ -45,6 +45,8 @@ pub(crate) struct Order {
     pub(crate) old: (PathBuf, String),
     pub(crate) new: (PathBuf, String),
     pub(crate) is_check: bool,
+    /// The operator vouches for ports that have never carried a session.
+    pub(crate) is_forced: bool,
     pub(crate) probes: bool,
     /// Gives the `state` of the ROAs in the API of the cluster with this id. None if the operator vouches for them.
     pub(crate) rpki_state: Option<Box<AskRpki>>,
@@ -87,6 +89,8 @@ struct Upgrade<'a> {
     /// How long the old cluster took over its last save.
     save_time: Duration,
     has_probed: bool,
+    /// The new cluster had released sessions when the command began, so this is the way back.
+    has_spoken: bool,
     /// The last failure that was printed.
     complaint: String,
 }
@@ -120,12 +124,15 @@ pub(crate) async fn run(order: &Order) -> anyhow::Result<Outcome> {
         deadline: Instant::now() + order.timeout,
         save_time: Duration::ZERO,
         has_probed: false,
+        has_spoken: false,
         complaint: String::new(),
     };
     upgrade
         .retry(Instant::now() + FORMING, Upgrade::refresh)
         .await?;
     upgrade.check_clusters()?;
+    upgrade.has_spoken = upgrade.new.status.duty() == Duty::Released;
+    upgrade.check_ports()?;
     let outcome = upgrade.carry_out().await;
     if !outcome.as_ref().is_ok_and(|it| it.pause_ms.is_some())
         && upgrade.old.step_anywhere(Kind::Withdraw).await.is_ok()
@@ -178,16 +185,30 @@ impl Upgrade<'_> {
                 bail!("both clusters speak; stop the new one at once, and create it with --shadow")
             }
         }
-        let is_shared = |it: &&handover::Node| {
-            it.is_in_service && old.nodes.iter().any(|old| old.mac == it.mac)
-        };
-        if let Some(node) = new.nodes.iter().filter(|_| old.is_routed).find(is_shared) {
-            bail!(
-                "under `routed` steering {} needs an interface and an address of its own",
-                node.name
-            );
+        if let Some(name) = self.new_nodes(true).next().filter(|_| old.is_routed) {
+            bail!("under `routed` steering {name} needs an interface and an address of its own");
         }
         Ok(())
+    }
+
+    /// The names of the new nodes in service that share their port with an old node, or that do not.
+    fn new_nodes(&self, share_port: bool) -> impl Iterator<Item = &str> {
+        let is_shared = |mac: &[u8]| self.old.status.nodes.iter().any(|old| old.mac == mac);
+        let serving = self.new.status.nodes.iter().filter(|it| it.is_in_service);
+        (serving.filter(move |it| is_shared(&it.mac) == share_port)).map(|it| it.name.as_str())
+    }
+
+    /// A filter on the router shows only after the commit, as until then every answer goes to the old cluster.
+    fn check_ports(&self) -> Result<()> {
+        let untried = Vec::from_iter(self.new_nodes(false)).join(", ");
+        if untried.is_empty() || self.has_spoken || self.order.is_forced || self.order.is_check {
+            return Ok(());
+        }
+        Err(refused(format!(
+            "the ports of {untried} have never carried a session, and if a router or switch drops their \
+             packets, every session ends. Add those machines to the old cluster instead, and upgrade on \
+             them; or make sure that no filter applies, and add --force"
+        )))
     }
 
     async fn refresh(&mut self) -> Result<()> {
@@ -282,6 +303,8 @@ impl Upgrade<'_> {
 
     async fn require_fit(&mut self) -> Result<()> {
         self.refresh().await?;
+        // A node may have entered service since the command began.
+        self.check_ports()?;
         for side in [&self.old, &self.new] {
             // A shadow that restarts still follows, but has lost all that it was given.
             if side.status.attempt != side.attempt || side.status.bfd_key != self.old.status.bfd_key

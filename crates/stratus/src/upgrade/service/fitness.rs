@@ -2,12 +2,13 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use cluster::{NodeId, slot_of};
+use cluster::{Duty, NodeId, slot_of};
 use handover::{Backlog, Peers, Reply, Result, failed, parse, refused};
 use wire::Mac;
 
 use super::Service;
 use crate::doctor::{Exchange, Segment};
+use crate::heap;
 
 /// Small enough for any MTU, as the cluster tunnels around a node's small one.
 const PROBE_BYTES: u16 = 128;
@@ -22,6 +23,7 @@ impl Service {
     pub(super) async fn reach(&self, asked: Peers) -> Result<Reply> {
         let peers = asked.peers.iter().map(|it| parse(&it.address));
         let peers: Vec<IpAddr> = peers.collect::<Result<_>>()?;
+        self.require_room_beside_old().await?;
         self.require_room(&asked.backlogs).await?;
         if asked.may_probe {
             self.try_source_addresses(&peers).await?;
@@ -34,6 +36,21 @@ impl Service {
             ))),
             None => Ok(Reply::default()),
         }
+    }
+
+    /// Both clusters have the same budget, and the one that speaks may use all of it. So on a shared machine
+    /// the silent one gets only the rest. The old one holds about as much once it is silent.
+    pub(super) async fn require_room_beside_old(&self) -> Result<()> {
+        let (map, config) = self.view().await?;
+        let own = config.node(&self.handle.name).map(|it| it.address.ip());
+        if !matches!(&map.duty, Duty::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own))
+        {
+            return Ok(());
+        }
+        let machine_bytes = crate::machine::physical_bytes().map_err(failed)?;
+        let resident_bytes = heap::resident_bytes() as usize;
+        lack_of_room(machine_bytes, heap::budget_bytes(), resident_bytes)
+            .map_or(Ok(()), |it| Err(refused(it)))
     }
 
     /// The old cluster only remembers what its peers lack. Here every copy of a session holds that as bytes.
@@ -100,4 +117,37 @@ impl Service {
         }
         Ok(())
     }
+}
+
+/// Why a silent node that takes `resident_bytes` does not fit beside one that takes its whole budget.
+fn lack_of_room(
+    machine_bytes: usize,
+    budget_bytes: usize,
+    resident_bytes: usize,
+) -> Option<String> {
+    // The rest is for the kernel and other programs.
+    let usable_bytes = machine_bytes / 16 * 15;
+    let room_bytes = usable_bytes.saturating_sub(budget_bytes);
+    (resident_bytes.min(budget_bytes) > room_bytes).then(|| {
+        format!(
+            "it shares its machine with an old node whose budget leaves {} MiB, and takes {} MiB already; \
+             set `memory.budget_mib` to {} or less on the old cluster, or use larger machines",
+            room_bytes >> 20,
+            resident_bytes >> 20,
+            (usable_bytes / 2) >> 20
+        )
+    })
+}
+
+#[test]
+fn a_shadow_gets_what_the_budget_of_the_old_node_leaves() {
+    let lack =
+        |budget: usize, resident: usize| lack_of_room(16_000 << 20, budget << 20, resident << 20);
+    assert_eq!(lack(12_000, 3_000), None);
+    assert!(
+        lack(12_000, 3_001)
+            .is_some_and(|it| it.contains("leaves 3000 MiB") && it.contains("to 7500 or less"))
+    );
+    assert_eq!(lack(7_500, 7_600), None);
+    assert!(lack(20_000, 50).is_some());
 }

@@ -149,7 +149,10 @@ impl Service {
             Question::SetConfiguration(it) => self.configure(it, self.author(caller).await?).await,
             Question::Locate(it) => self.locate(&it.peers).await,
             Question::Tap(it) => self.tap(it).await,
-            Question::Mirror(it) => self.mirror(it).await,
+            Question::Mirror(it) => {
+                self.require_room_beside_old().await?;
+                self.mirror(it).await
+            }
             Question::Settle(_) => self.settle().await,
             Question::Digest(it) => self.digest(it).await,
             Question::Describe(it) => self.describe(it).await,
