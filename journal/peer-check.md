@@ -14,7 +14,8 @@ Each looks like dead peers or an outage of the router, so the rule is to do what
 1. As a node begins to drain, the log notes how many peers are silent.
 2. Once the node holds nothing, and its ingress has been gone for 250 ms (1 s under `routed`), every session probes its peer. If no more are silent than before, the node may stop.
 3. If more fall silent, and ingress has failed over or 5 s have passed, the node works again for 10 s. Ingress failover then reaches it, and leaves its usual evidence against the others.
-   With that evidence a new drain is undone, and SIGTERM waits. Without it the peers are dead, and the next attempt counts them as silent before.
+   With that evidence a new drain is undone, and SIGTERM waits. Without it the peers are dead, and a second attempt counts them as silent before.
+   If that fails too, the drain is undone all the same, and SIGTERM tries again after a minute.
 4. A drained node is recalled while no node is known to reach the peers of an IP version. After 10 s without such a doubt its drain resumes, with the same check. If that fails, the node works until the operator drains it again.
 
 The times and the allowance for crowds of over 5,000 peers are those of ingress failover. The failure detector has no new rule.
@@ -25,6 +26,7 @@ The times and the allowance for crowds of over 5,000 peers are those of ingress 
 | --- | --- |
 | Wait 5 s, and fail on any ingress failover | Not built. It costs every node 5 s in a rolling restart, and one dead peer would fail a drain again and again (bug 289). |
 | Probe, and compare with before | Taken. With 12 idle peers on a busy machine, `node drain` took about 0.45 s, and a node exited 0.4 s after SIGTERM. |
+| Refuse only on the evidence of ingress failover | Built, and dropped. On real processes that evidence often showed no difference between the nodes, and the drain was tried again every 14 s, in 4 runs of 5. |
 | Keep a recalled node while it is trusted more than all others ([the first attempt](../experiments/recall-drained-nodes.patch), with both of its rules) | Built, and dropped. If ingress went straight to the recalled node, only one other node had evidence against it, so the node was drained again at once. In the simulator that repeated for 11 to 20 s at a time, in which the peers were heard for milliseconds. |
 | Keep it for a time, and resume through the check | Taken. `a_drained_node_works_while_only_its_port_passes_tcp` passed with 12 timings of 12 at a hold time of 9 s. |
 | Keep it until the operator drains it again | Only after a failed check. Otherwise two seconds' outage of the router would end every drain. |

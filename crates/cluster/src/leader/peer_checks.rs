@@ -13,6 +13,8 @@ use crate::timing::{CONVERGENCE, IN_FLIGHT, INGRESS_FAILOVER, RECENT};
 
 /// Ingress may have to fail over twice before it reaches the recalled node.
 const RECALL: Duration = INGRESS_FAILOVER.saturating_mul(2);
+/// Each attempt that fails leaves peers unheard for seconds.
+const RETRY: Duration = Duration::from_secs(60);
 
 /// What this leader has seen of one stage of a check. The next leader begins the stage again.
 struct Stage {
@@ -50,7 +52,11 @@ impl Stage {
     fn next(&mut self, node: NodeId, view: &View) -> Option<PeerCheck> {
         let (map, now) = (&view.state.map, view.local.now());
         let silent_before = match self.check {
-            PeerCheck::Done | PeerCheck::Failed => return None,
+            PeerCheck::Done => return None,
+            PeerCheck::Failed => {
+                let is_due = view.state.has_asked_to_leave(node) && now.since(self.began) >= RETRY;
+                return is_due.then_some(PeerCheck::Due);
+            }
             PeerCheck::Recalled => {
                 if view.state.reports.has_doubts() {
                     self.began = now;

@@ -3,7 +3,7 @@
 //! The forecast knows only of faults that probes meet, and a filter that picks out the peers' packets is none of those.
 //! So a drain or a SIGTERM is complete only once the node holds nothing, all peers have been probed, and no more of them are
 //! silent than before. If more are, the node works again for long enough that ingress failover can reach it.
-//! Peers that answer then show that the node is needed. The others are dead, and do not count against the next attempt.
+//! Peers that stay silent are dead, and do not count against the second attempt. If that fails too, the node is needed.
 //!
 //! A drained node is recalled too while no node is known to reach the peers. An outage of the router looks the same as a fault
 //! that spares only this node, so afterwards its drain is checked again.
@@ -29,7 +29,7 @@ pub(crate) enum PeerCheck {
     Probing { silent_before: u32 },
     /// Peers fell silent, so the node works again for now.
     Recalled,
-    /// They did so again when a drain that had once passed was resumed. The node works until the operator repeats that.
+    /// They did so again. A new drain is then undone, and an older one waits for the operator to repeat it. SIGTERM tries again later.
     Failed,
 }
 
@@ -46,23 +46,29 @@ impl State {
         all.filter(|&(_, check)| check != PeerCheck::Done)
     }
 
+    pub(crate) fn has_asked_to_leave(&self, node: NodeId) -> bool {
+        (self.details.get(&node)).is_some_and(|it| it.asked_to_leave.is_some())
+    }
+
     pub(super) fn advance_peer_check(&mut self, map: &mut Map, node: NodeId, next: PeerCheck) {
         let Some(details) = self.details.get(&node) else {
             return;
         };
-        let is_needed = || self.why_needed(map, node, |_| true).is_some();
+        let is_needed =
+            || details.drained_by_operator && self.why_needed(map, node, |_| true).is_some();
         let next = match next {
-            PeerCheck::Recalled if details.has_passed_drain() => PeerCheck::Failed,
+            PeerCheck::Recalled if details.was_recalled => PeerCheck::Failed,
             // A process that has only asked to leave waits by itself while it is needed.
-            PeerCheck::Due if details.drained_by_operator && is_needed() => {
-                if !details.drain_is_new || self.waits_for_disks(&Change::Undrain(node), true) {
-                    return;
-                }
-                _ = self.set_drained(node, false);
-                PeerCheck::Done
-            }
+            PeerCheck::Due if is_needed() && details.drain_is_new => PeerCheck::Failed,
+            PeerCheck::Due if is_needed() => return,
             next => next,
         };
+        if next == PeerCheck::Failed
+            && details.drain_is_new
+            && !self.waits_for_disks(&Change::Undrain(node), true)
+        {
+            _ = self.set_drained(node, false);
+        }
         map.peer_probes += u32::from(matches!(next, PeerCheck::Probing { .. }));
         (self.details.entry(node)).and_modify(|it| it.peer_check = next);
     }
@@ -71,8 +77,7 @@ impl State {
     pub(super) fn review_peer_checks(&mut self, map: &Map) {
         let has_peers = map.has_sessions() && map.duty.speaks();
         for (&node, it) in &mut self.details {
-            let is_leaving = it.asked_to_leave.is_some();
-            let is_departing = (it.drained_by_operator || is_leaving)
+            let is_departing = (it.drained_by_operator || it.asked_to_leave.is_some())
                 && !(it.drained_by_operator && it.drain_is_forced || it.released);
             let can_work = map.tenure(node).is_some() && map.settings.has_node(node);
             let is_moot = !(is_departing && can_work && has_peers);
@@ -81,7 +86,6 @@ impl State {
             let is_doubted = it.has_passed_drain() && self.reports.has_doubts();
             it.peer_check = match it.peer_check {
                 _ if is_moot => PeerCheck::Done,
-                PeerCheck::Failed if is_leaving => PeerCheck::Recalled,
                 check if check.keeps_working() => check,
                 PeerCheck::Done if is_doubted => PeerCheck::Recalled,
                 _ if is_doubted => PeerCheck::Failed,
@@ -90,6 +94,8 @@ impl State {
                 _ if !self.map.is_draining(node) => PeerCheck::Due,
                 check => check,
             };
+            it.was_recalled = it.peer_check.keeps_working()
+                || it.was_recalled && it.peer_check != PeerCheck::Done;
         }
     }
 }
