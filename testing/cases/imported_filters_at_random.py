@@ -29,7 +29,7 @@ def pick(*choices):
 
 
 def translated(text):
-    new, notes = imported(text)
+    new, notes = imported(text, without="(AS 65535|an AS_SET can stand)")
     return new, [it for it in notes if not (new and ("AS 65535" in it or "an AS_SET can stand" in it))]
 
 

@@ -26,15 +26,9 @@ pub(super) const OWN_BFD: &str =
     "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const LOGGED_LIMIT: &str =
     "this limit only warns, and one of Stratus's ends the session, so it is left out";
-pub(super) const SETS_IN_MASKS: &str = "this is imported, but to BIRD an AS_SET can stand for several items or none, and to Stratus it is one";
-pub(super) const WRAPS_AROUND: &str =
-    "this is imported, but below 0 BIRD wraps around to the highest values, and Stratus stops at 0";
-pub(super) const LAST_PRIVATE_AS: &str =
-    "FRR counts AS 65535 as private, and Stratus only those of RFC 6996";
 
 /// The only reasons that do not bar the file. With these the same peers, as strictly authenticated, get the same routes.
-/// The last three are translations that differ only for a deprecated or reserved value, or an underflow.
-const REMARKS: [&str; 12] = [
+const REMARKS: [&str; 9] = [
     SPARES_ROUTES,
     UNUSED,
     NOT_BGP,
@@ -44,9 +38,6 @@ const REMARKS: [&str; 12] = [
     NO_FAMILY_LEFT,
     OWN_BFD,
     LOGGED_LIMIT,
-    SETS_IN_MASKS,
-    WRAPS_AROUND,
-    LAST_PRIVATE_AS,
 ];
 
 /// A statement that was not translated.

@@ -37,6 +37,10 @@ fn whatever_changes_the_routes_the_peers_or_their_authentication_bars_the_file()
         bird("", "ipv4; ipv4 multicast { import all; };"),
         bird("", "ipv4 { import limit 5 action block; };"),
         bird("protocol static { ipv4; }", "ipv4;"),
+        // Bug 1943.
+        bird_with("if bgp_path ~ [= * 7 =] then reject; accept;"),
+        bird_with("bgp_local_pref = bgp_local_pref - 150; accept;"),
+        frr(" neighbor 10.9.0.1 remove-private-AS", ""),
     ];
     let passed = Vec::from_iter(texts.iter().filter(|it| !is_refused(it)));
     assert!(passed.is_empty(), "{passed:#?}");

@@ -6,8 +6,9 @@ use ipnet::IpNet;
 
 use crate::import::condition::{Condition, prefix_entry};
 use crate::import::draft::{Draft, MISREAD};
-use crate::import::note::SETS_IN_MASKS;
 use crate::import::tokens::{DEEPEST, Token, enclosed, statements, text};
+
+const SETS_IN_MASKS: &str = "this is imported, but to BIRD an AS_SET can stand for several items or none, and to Stratus it is one";
 
 pub(super) type Tokens<'a> = &'a [Token<'a>];
 

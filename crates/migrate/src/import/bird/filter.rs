@@ -6,9 +6,11 @@
 use super::expression::{Scope, Tokens, cut, has_med, inside, note_overlap};
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
-use crate::import::note::WRAPS_AROUND;
 use crate::import::policy::{Action, Term, pruned};
 use crate::import::tokens::{DEEPEST, enclosed, text};
+
+const WRAPS_AROUND: &str =
+    "this is imported, but below 0 BIRD wraps around to the highest values, and Stratus stops at 0";
 
 pub(super) fn terms<'a>(body: Tokens<'a>, scope: &Scope<'a>, draft: &mut Draft) -> Vec<Term> {
     let mut terms = Filter {

@@ -2,8 +2,9 @@
 
 use crate::import::condition::Condition;
 use crate::import::draft::{Draft, Neighbor};
-use crate::import::note::LAST_PRIVATE_AS;
 use crate::import::policy::{Action, Term};
+
+const LAST_PRIVATE_AS: &str = "FRR counts AS 65535 as private, and Stratus only those of RFC 6996";
 
 /// FRR keeps what an eBGP peer blackholes inside the AS (RFC 7999), and gives LOCAL_PREF 0 to what
 /// it is shutting down (RFC 8326). Our terms for that must come before those that accept.
