@@ -7,6 +7,6 @@ Refusing at 15 s would have barred ordinary changes: 3.3 million paths take 3.4 
 
 **The test.** `slow_preview_passes_the_loss_guard.py`.
 
-**The cost.** The command line waits five minutes longer for a node that hangs in `diff`, `apply` or `rollback`. Another `diff` or `apply` on that node waits for the preview.
+**The cost.** The command line waits five minutes longer for a node that hangs in `diff`, `apply` or `rollback`. Another `diff` or `apply` on that node waits for the preview, but [nothing urgent does](bug-1942-preview-holds-up-urgent-commands.md).
 
 In one run each on three busy cores, with 60,000 routes and 8,000 export terms, 4833e38c applied the change after 64% of the table and 15.7 s. Now it takes all of it, in 20.3 s.

@@ -322,7 +322,11 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     let met = api.in_force().await?.version;
     let most_loss = asked.allow_loss_percent.unwrap_or(MOST_LOSS_PERCENT);
     let is_tried = (asked.dry_run || from_file) && most_loss < 100;
-    let _previewing = OptionFuture::from(is_tried.then(|| api.previewing.lock())).await;
+    let _previewing = match (is_tried, from_file) {
+        (false, _) => None,
+        (true, true) => Some(api.previewing.lock().await),
+        (true, false) => Some(api.reading.urgently(api.previewing.lock()).await),
+    };
     let mut turn = Some(api.reading.turn(from_file).await);
     let old = api.in_force().await?;
     // Not even force overwrites a change that was made while this one waited.

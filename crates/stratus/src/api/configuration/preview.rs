@@ -27,7 +27,7 @@ pub(crate) const MOST_LOSS_PERCENT: u8 = 10;
 const SMALL_LOSS: u64 = 10;
 /// After this, a dry run shows the shards that have been tried. They are drawn by a hash of the prefix.
 const SAMPLE_TIME: Duration = Duration::from_secs(15);
-/// A change is tried on the whole table, or else refused.
+/// A change is tried on the whole table, or else refused. It holds up nothing urgent beyond [`SAMPLE_TIME`].
 pub(crate) const LONGEST_PREVIEW: Duration = Duration::from_secs(300);
 /// So many of each kind are shown.
 const EXAMPLES: usize = 9;
@@ -126,13 +126,14 @@ impl Api {
             )
         };
         let (mut preview, mut tried) = (aside(begin).await?, 0);
-        let began = Instant::now();
+        let (began, mut gives_way) = (Instant::now(), false);
         let mut pieces = self.pieces(Table::Received(Whose::All), &map);
         while let Some((piece, shards)) = pieces.recv().await.transpose()? {
             let batch = preview.batch(piece.excerpts, piece.last.as_ref());
             let (deadline, mut is_over) = (began + extent.time(tried), false);
             (preview, _) = in_slices((preview, batch), |(preview, batch), pause| {
-                is_over = Instant::now() >= deadline;
+                gives_way = began.elapsed() >= SAMPLE_TIME && self.reading.has_urgent_waiter();
+                is_over = gives_way || Instant::now() >= deadline;
                 is_over || preview.step(batch, pause)
             })
             .await?;
@@ -140,6 +141,11 @@ impl Api {
                 break;
             }
             tried = shards;
+        }
+        if gives_way && matches!(extent, Extent::Whole) {
+            return Err(Failure::conflict(
+                "another command could wait no longer for the preview; try again",
+            ));
         }
         if tried == 0 {
             return Err(Failure::unavailable(
