@@ -34,3 +34,19 @@ The history lists the peers that the command disabled, and each file or earlier 
 A peer that a file has disabled is still that file's to enable. In an older history, the comments of the kept versions tell which is which.
 
 Releasing a peer once some file lists it was the first idea. But a job that applies what `config show` prints would release it for all other files.
+
+## Files that the cluster cannot recognise
+
+A second reader tried to let two innocent files through: an edited copy of `config show`, and a job's checkout at a new path ([bugs 1940 and 1941](bugs/bug-1940-file-that-has-seen-all-is-refused.md)).
+Either can have the very bytes of a stale master file, so the evidence must come from elsewhere.
+
+| option | why not |
+| --- | --- |
+| `config show` counts as seen for the account, or for its login session | A job that takes a backup before it applies would be excused, which is bug 1820 again. |
+| `config show` prints its revision in a comment | Scripts that compare its output with the master file would break. |
+| **`config show` notes the file that it is redirected into** | Chosen. A pipe hides the file, so `config show \| sed` still needs `--if-revision`. |
+| The same account and base name make the same file | Two jobs in containers are both root, and both call their file `stratus.toml`. |
+| The same Git repository makes the same file | A colleague's stale clone would undo the other's change. |
+| **The job names its file** | Chosen, as `STRATUS_FILE_NAME`. Without it the job is refused, and loses nothing. It also tells two jobs at one path apart. |
+
+Still unprotected: two unnamed files at one path that are applied through the API with a token, and a rollback or `node remove` against a file of the same account.

@@ -18,13 +18,15 @@ const LONGEST_NAME: usize = 300;
 const NAMED: usize = 5;
 
 /// The file that a text was read from.
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct File {
     /// Tells it from every other file that is applied to this cluster.
     pub name: String,
     /// The `last_edit` of the last outcome that had this file's settings.
     pub has_edit: Option<String>,
+    /// Its author has named the version, and so means all that it undoes.
+    #[serde(default)]
+    pub may_undo: bool,
 }
 
 /// Where a change comes from.
@@ -194,6 +196,7 @@ mod tests {
         File {
             name: name.to_owned(),
             has_edit: has_edit.map(str::to_owned),
+            may_undo: false,
         }
     }
 

@@ -53,11 +53,9 @@ pub struct Proposal {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_time_s: Option<u64>,
     /// The file that the text was read from. The text is then refused if it undoes a change that the file has never had.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// It comes in a header, as the author's name does.
+    #[serde(skip)]
     pub file: Option<File>,
-    /// Accept such a text all the same, as its author has named the version.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_undo: bool,
     /// Overwrite whatever has changed since. Disabled peers stay disabled.
     #[serde(default)]
     pub force: bool,
@@ -86,7 +84,7 @@ impl Proposal {
     /// The file that must not undo others' changes.
     pub fn guarded_file(&self) -> Option<&File> {
         (self.file.as_ref())
-            .filter(|_| !self.force && !self.may_undo && matches!(self.source, Source::Text(_)))
+            .filter(|it| !self.force && !it.may_undo && matches!(self.source, Source::Text(_)))
     }
 
     /// Where the change comes from.

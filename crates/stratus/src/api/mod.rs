@@ -34,7 +34,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub(crate) use audit::{AUTHOR, Action, Trail};
-pub(crate) use configuration::convergence::LONGEST_CHANGE;
+pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
 pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};

@@ -362,6 +362,8 @@ pub(crate) struct ShutdownMessage {
 pub(crate) struct ConfigText {
     pub(crate) version: u64,
     pub(crate) text: String,
+    /// Of the version in force: the revision that last changed a setting.
+    pub(crate) last_edit: Option<String>,
 }
 
 /// Which version to show.

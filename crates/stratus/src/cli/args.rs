@@ -260,13 +260,13 @@ pub(super) enum Configure {
     },
     /// Say what applying a file would change: the sessions that it resets, and the routes that peers gain and lose
     Diff {
-        /// The configuration
-        file: PathBuf,
+        #[command(flatten)]
+        file: ConfigFile,
     },
     /// Put a file in force on all nodes at once, unless that would overwrite a change that you have not seen
     Apply {
-        /// The configuration
-        file: PathBuf,
+        #[command(flatten)]
+        file: ConfigFile,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -298,6 +298,16 @@ pub(super) enum Configure {
     },
     /// Print the file's JSON Schema
     Schema,
+}
+
+#[derive(clap::Args)]
+pub(super) struct ConfigFile {
+    /// The configuration
+    #[arg(value_name = "FILE")]
+    pub(super) path: PathBuf,
+    /// What tells this file from others that are applied to the cluster. Default: its path
+    #[arg(long, env = "STRATUS_FILE_NAME", value_name = "NAME")]
+    pub(super) file_name: Option<String>,
 }
 
 #[derive(Args, Default)]

@@ -10,30 +10,36 @@ use std::time::Instant;
 
 use config::Config;
 
-use super::args::{ChangeOptions, Connection};
+use super::args::{ChangeOptions, ConfigFile, Connection};
 use super::seen::Seen;
 use super::text;
-use crate::api::model::{Confirmation, File, NoWait, Outcome, Proposal, Revision, Source};
+use crate::api::model::{
+    ConfigQuery, ConfigText, Confirmation, File, NoWait, Outcome, Proposal, Revision, Source,
+};
 
 /// Without options, it only asks what would change.
 pub(super) async fn propose_file(
     api: &Connection,
-    file: &Path,
+    file: &ConfigFile,
     options: Option<ChangeOptions>,
 ) -> anyhow::Result<()> {
+    let (name, file) = (name_of(api, file)?, &file.path);
     let source = Source::Text(Config::load(file)?.text().to_owned());
     let note = note_of(file);
     let noted = std::fs::read_to_string(&note).unwrap_or_default();
     let no_wait = options.as_ref().is_some_and(|it| it.waiting.no_wait);
     let mut proposal = proposal(source, options);
     let mut lines = noted.lines().map(str::trim);
-    let (compared, mut has_edit) = (lines.next(), lines.next().map(str::to_owned));
+    let (compared, has_edit) = (lines.next(), lines.next().map(str::to_owned));
+    let seen = Seen::of_this_account();
+    let mut has_edit = seen.edit_shown_into(file).or(has_edit);
+    let may_undo = proposal.if_version.is_some() || proposal.if_revision.is_some();
     proposal.file = Some(File {
-        name: name_of(api, file)?,
+        name,
         has_edit: has_edit.clone(),
+        may_undo,
     });
-    proposal.may_undo = proposal.if_version.is_some() || proposal.if_revision.is_some();
-    if let Some(compared) = compared.filter(|_| !proposal.may_undo) {
+    if let Some(compared) = compared.filter(|_| !may_undo) {
         // The note has a space in place of the revision's dash, so that its first word is the version.
         match compared.parse() {
             Ok(version) => proposal.if_version = Some(version),
@@ -54,6 +60,8 @@ pub(super) async fn propose_file(
     if let Err(error) = std::fs::write(&note, String::from_iter(lines.map(|it| it + "\n"))) {
         let note = note.display();
         eprintln!("Cannot write {note}: {error}. Next time, apply with --if-revision {revision}.");
+    } else {
+        seen.forget_shown_into(file);
     }
     reported
 }
@@ -90,7 +98,7 @@ pub(super) async fn roll_back(
 async fn send(api: &Connection, proposal: &mut Proposal, no_wait: bool) -> anyhow::Result<Outcome> {
     let (call, began) = (api.post("/v1/config"), Instant::now());
     let call = call.query(NoWait { no_wait })?.body(&*proposal)?;
-    let outcome = call.change().await?;
+    let outcome = call.read_from(proposal.file.as_ref())?.change().await?;
     let left = |seconds: u64| seconds.saturating_sub(began.elapsed().as_secs());
     proposal.confirm_within_s = proposal.confirm_within_s.map(left);
     Ok(outcome)
@@ -113,6 +121,18 @@ pub(super) async fn confirm(
     api.print(&call.change().await?, text)
 }
 
+/// A file that this is redirected into has had all edits. Where a pipe leads is not known.
+pub(super) async fn show_text(api: &Connection, version: Option<u64>) -> anyhow::Result<()> {
+    let call = api.get("/v1/config").query(ConfigQuery { version })?;
+    let shown: ConfigText = call.fetch().await?;
+    api.print(&shown, |it| it.text.clone())?;
+    let output = std::fs::canonicalize("/proc/self/fd/1").ok();
+    if let Some((file, edit)) = output.filter(|it| it.is_file()).zip(shown.last_edit) {
+        Seen::of_this_account().note_shown_into(&file, &edit);
+    }
+    Ok(())
+}
+
 pub(super) async fn show_history(api: &Connection) -> anyhow::Result<()> {
     let history = history(api).await?;
     api.print(&history, |all| text::history(all))?;
@@ -126,8 +146,11 @@ async fn history(api: &Connection) -> anyhow::Result<Vec<Revision>> {
 
 /// Tells the file from others, also if its note is lost. Every node has a copy at one path, so those
 /// go by their machine. A job that uses the API from afar may have a new machine for each run.
-fn name_of(api: &Connection, file: &Path) -> anyhow::Result<String> {
-    let path = std::path::absolute(file)?;
+fn name_of(api: &Connection, file: &ConfigFile) -> anyhow::Result<String> {
+    if let Some(name) = file.file_name.clone().filter(|it| !it.is_empty()) {
+        return Ok(name);
+    }
+    let path = std::path::absolute(&file.path)?;
     Ok(match api.credentials {
         Some(_) => path.display().to_string(),
         None => {
@@ -151,7 +174,6 @@ fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
         if_revision: options.if_revision,
         if_time_s: None,
         file: None,
-        may_undo: false,
         force: options.force,
         confirm_within_s: options.confirm_within,
         allow_loss_percent: options.allow_loss,

@@ -22,7 +22,7 @@ use super::args::Connection;
 use super::seen::Seen;
 use crate::api;
 use crate::api::http::socket;
-use crate::api::model::{Outcome, Problem, SocketPath};
+use crate::api::model::{File, Outcome, Problem, SocketPath};
 use crate::api::{ADMIN_TOKEN, READER_TOKEN};
 use crate::terminal::harmless;
 
@@ -34,6 +34,7 @@ pub(super) struct Call<'a> {
     method: Method,
     path: String,
     body: Vec<u8>,
+    file_header: Option<String>,
     /// The answer is a stream, which takes long enough to be worth keeping from other users.
     is_long: bool,
 }
@@ -45,6 +46,7 @@ impl Connection {
             method,
             path: path.into(),
             body: Vec::new(),
+            file_header: None,
             is_long: false,
         }
     }
@@ -227,6 +229,11 @@ impl Call<'_> {
         Ok(self)
     }
 
+    pub(super) fn read_from(mut self, file: Option<&File>) -> anyhow::Result<Self> {
+        self.file_header = file.map(serde_urlencoded::to_string).transpose()?;
+        Ok(self)
+    }
+
     async fn send(self) -> anyhow::Result<Incoming> {
         let api = self.to.api;
         let doubt = doubt(&self.method);
@@ -256,6 +263,9 @@ impl Call<'_> {
                 api::AUTHOR,
                 author.replace(char::is_control, " ").as_bytes(),
             );
+        }
+        if let Some(file) = self.file_header {
+            request = request.header(api::FILE_HEADER, file);
         }
         if let Some(token) = token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));

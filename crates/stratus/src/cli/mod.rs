@@ -21,9 +21,7 @@ use clap::CommandFactory;
 use config::Config;
 use serde_json::{Value, json};
 
-use crate::api::model::{
-    self, ConfigQuery, ConfigText, EventQuery, ExplainQuery, PeerQuery, Peers, RouteQuery, Summary,
-};
+use crate::api::model::{self, EventQuery, ExplainQuery, PeerQuery, Peers, RouteQuery, Summary};
 use crate::{init, run};
 use args::{Arguments, Cluster, Command, Configure, Connection, Dump, Peer, Show, Waiting};
 
@@ -255,10 +253,7 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
             if_revision,
         } => change::confirm(api, if_version, if_revision).await,
         Configure::History => change::show_history(api).await,
-        Configure::Show { version } => {
-            let call = api.get("/v1/config").query(ConfigQuery { version })?;
-            call.show(|shown: &ConfigText| shown.text.clone()).await
-        }
+        Configure::Show { version } => change::show_text(api, version).await,
         Configure::Schema => Ok(std::io::stdout().write_all(config::schema().as_bytes())?),
     }
 }

@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 
 use crate::api::model::{Outcome, Revision};
 
+/// Only the last `config show` is noted, as a job may use a new file every minute.
+const SHOWN: &str = "shown";
+
 pub(super) struct Seen {
     /// A note goes into the first that takes it.
     folders: Vec<PathBuf>,
@@ -41,6 +44,23 @@ impl Seen {
         _ = history
             .iter()
             .all(|it| self.write(&it.revision, &it.revision));
+    }
+
+    pub(super) fn note_shown_into(&self, file: &Path, last_edit: &str) {
+        self.try_to_write(SHOWN, &format!("{last_edit} {}", file.display()));
+    }
+
+    /// The last edit of the configuration that `config show` has written into this file.
+    pub(super) fn edit_shown_into(&self, file: &Path) -> Option<String> {
+        let note = self.read(SHOWN)?;
+        let (edit, into) = note.split_once(' ')?;
+        (file.canonicalize().ok()? == Path::new(into)).then(|| edit.to_owned())
+    }
+
+    pub(super) fn forget_shown_into(&self, file: &Path) {
+        if self.edit_shown_into(file).is_some() {
+            (self.paths(SHOWN)).for_each(|it| _ = std::fs::remove_file(it));
+        }
     }
 
     pub(super) fn note_dry_run(&self, target: Option<u64>, shown: &str, history: &[Revision]) {
@@ -88,16 +108,19 @@ impl Seen {
         notes.find(|it| !it.is_empty())
     }
 
-    /// Returns whether it could.
-    fn write(&self, name: &str, revision: &str) -> bool {
-        let is_noted = self.folders.iter().any(|folder| {
+    fn try_to_write(&self, name: &str, text: &str) -> bool {
+        self.folders.iter().any(|folder| {
             _ = std::fs::DirBuilder::new()
                 .recursive(true)
                 .mode(0o700)
                 .create(folder);
-            is_ours(folder)
-                && path(folder, name).is_some_and(|it| std::fs::write(it, revision).is_ok())
-        });
+            is_ours(folder) && path(folder, name).is_some_and(|it| std::fs::write(it, text).is_ok())
+        })
+    }
+
+    /// Returns whether it could.
+    fn write(&self, name: &str, revision: &str) -> bool {
+        let is_noted = self.try_to_write(name, revision);
         if !is_noted {
             eprintln!(
                 "Cannot note in any of {:?} what you have seen. Give `config confirm` or `config rollback` the option --if-revision {revision}.",

@@ -9,14 +9,17 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
 use tokio::time::{sleep, timeout};
 
 use crate::api::model::{Disabling, NoWait, Outcome, Proposal, ShutdownMessage};
-use crate::api::{Api, Reply, configuration};
+use crate::api::{Api, Failure, Reply, configuration};
 use crate::handle::STATUS_POLL;
 
 /// A command waits no longer than this for its change to reach every prefix.
 pub(crate) const LONGEST_CHANGE: Duration = Duration::from_secs(30);
+/// The header that has a proposal's [`file`](Proposal::file), encoded as a query is.
+pub(crate) const FILE_HEADER: &str = "stratus-file";
 
 impl Api {
     /// Also a command that changed nothing waits, so repeating one is the way to wait on.
@@ -65,8 +68,13 @@ fn patience(no_wait: bool) -> Duration {
 pub(crate) async fn propose(
     api: State<Api>,
     Query(NoWait { no_wait }): Query<NoWait>,
-    asked: Json<Proposal>,
+    headers: HeaderMap,
+    mut asked: Json<Proposal>,
 ) -> Reply<Outcome> {
+    asked.file = (headers.get(FILE_HEADER))
+        .map(|it| serde_urlencoded::from_bytes(it.as_bytes()))
+        .transpose()
+        .map_err(|why| Failure::invalid(format!("cannot read {FILE_HEADER}: {why}")))?;
     // The operator needs time to try the change, and to confirm it.
     let trial = asked.confirm_within_s.map(Duration::from_secs);
     let longest = patience(no_wait).min(trial.unwrap_or(Duration::MAX) / 2);

@@ -70,8 +70,10 @@ pub(crate) async fn show(
         shown_bytes: 0,
     };
     let text = stream::try_unfold(showing, move |it| it.poll(api.clone()));
+    let last_edit = (running.history.edits.last()).filter(|_| version == running.version);
+    let last_edit = serde_json::json!(last_edit);
     let [head, tail] = [
-        format!(r#"{{"version":{version},"text":""#),
+        format!(r#"{{"version":{version},"last_edit":{last_edit},"text":""#),
         r#""}"#.to_owned(),
     ]
     .map(|it| stream::iter([Ok(Bytes::from(it))]));

@@ -12,8 +12,14 @@ fn with_peers(last_bytes: &[u8]) -> String {
 /// As the command line does it: a dry run, and then the change at the revision that this has shown.
 async fn diff_and_apply(bench: &mut Bench, name: &str, text: &str) -> Reply<Outcome> {
     let api = bench.api(bench.alive().next().unwrap());
-    let mut asked = json!({"source": {"text": text}, "file": {"name": name}, "dry_run": true});
-    let propose = |asked| configuration::propose(api.clone(), Json(from_value(asked).unwrap()));
+    let mut asked = json!({"source": {"text": text}, "dry_run": true});
+    let propose = |asked| {
+        let asked = model::Proposal {
+            file: from_value(json!({"name": name})).unwrap(),
+            ..from_value(asked).unwrap()
+        };
+        configuration::propose(api.clone(), Json(asked))
+    };
     let shown = bench.serve(propose(asked.clone())).await.unwrap();
     (asked["dry_run"], asked["if_version"]) = (false.into(), shown.version.into());
     let answer = bench.serve(propose(asked)).await;

@@ -18,7 +18,12 @@ async fn let_in(bench: &mut Bench, node: usize, no_wait: bool, within: Option<u6
     let text = bench.status(node).settings.text.replace("reject", "accept");
     let asked = json!({"source": {"text": text}, "force": true, "allow_loss_percent": 100, "confirm_within_s": within});
     let (asked, query) = (from_value(asked).unwrap(), Query(model::NoWait { no_wait }));
-    let answer = configuration::convergence::propose(bench.api(node), query, Json(asked));
+    let answer = configuration::convergence::propose(
+        bench.api(node),
+        query,
+        Default::default(),
+        Json(asked),
+    );
     bench.serve(answer).await.unwrap().underway
 }
 
@@ -59,6 +64,7 @@ async fn a_dry_run_says_whether_a_change_on_trial_is_still_under_way() {
         let answer = configuration::convergence::propose(
             bench.api(0),
             query,
+            Default::default(),
             Json(from_value(asked).unwrap()),
         );
         assert_eq!(bench.serve(answer).await.unwrap().underway, is_under_way);
