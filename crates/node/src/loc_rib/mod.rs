@@ -236,8 +236,8 @@ impl Applying {
                 .queue(Address::Applying)
                 .fetch_sub(bytes, Relaxed);
             match (message, &self.view) {
-                (ToApplying::LocRibCopy(from, bytes), Some(view)) => {
-                    self.decisions.handle_copy(from, &bytes, view, now);
+                (ToApplying::LocRibCopy(message), Some(view)) => {
+                    self.decisions.handle_copy(&message, view, now);
                     any = true;
                 }
                 (ToApplying::Spare(bytes), _) => self.decisions.spare_bytes = bytes,
@@ -289,8 +289,8 @@ impl Applying {
         if applied.any {
             bus.tell_exporting(ToExporting::Changed);
         }
-        while let Some((to, bytes)) = self.decisions.poll_message() {
-            bus.tell_deciding(ToDeciding::LocRibCopy(to, bytes));
+        while let Some(message) = self.decisions.poll_message() {
+            bus.tell_deciding(ToDeciding::LocRibCopy(message));
         }
         self.decisions.is_behind()
     }

@@ -12,6 +12,7 @@ use std::sync::RwLockReadGuard;
 
 use super::*;
 use crate::bus::SharedLocRib;
+use crate::copy_message::CopyMessage;
 use crate::sessions::session::tests::CONFIG;
 use crate::{Setup, Worker};
 
@@ -102,10 +103,12 @@ impl Pair {
         self.worker.step(self.now);
         while let Some((_, lane, question)) = self.worker.poll_message() {
             if lane == Lane::Feed {
-                (self.donor).handle_copy(self.worker.me(), &question, &self.view, self.now);
+                let question = CopyMessage::from_frame(self.worker.me(), &question, self.now);
+                (self.donor).handle_copy(&question.unwrap(), &self.view, self.now);
             }
         }
-        while let Some((_, answer)) = self.donor.poll_message() {
+        while let Some(answer) = self.donor.poll_message() {
+            let (_, answer) = answer.into_frame(self.now);
             (self.worker).handle_message(self.view.me, Lane::Feed, answer, self.now);
         }
     }
