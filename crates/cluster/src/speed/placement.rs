@@ -16,7 +16,8 @@ use crate::safety::state::{Balance, Layout, Move, Step, Work};
 
 /// Copies that one node may be sending, and receiving, at a time. Even an empty slot takes four
 /// round trips, so a far node needs many. An owner sends the routes of one at a time over each link.
-const COPIES_AT_ONCE: usize = 16;
+/// A joiner fetches the old values of each lot by a walk of the whole table, so it needs few lots.
+const COPIES_AT_ONCE: usize = 64;
 /// Slots, and shards, that may change their owner in one entry. A drain ignores this.
 const HANDOVERS_AT_ONCE: usize = 8;
 

@@ -14,6 +14,8 @@ use crate::Span;
 
 /// Coalescing takes about half as much as a step of the backlog, at 64 bytes for each scattered change.
 const STEP_BYTES_PER_CHANGE: usize = 128;
+/// It has no more than one in so many of a step's changes, as no other peer shares that encoding.
+const STEP_SHARE: usize = 8;
 
 impl Pull<'_> {
     /// Joins the longest run of ranges that have missed few changes together, if the lane is near its limit.
@@ -26,7 +28,8 @@ impl Pull<'_> {
         {
             return;
         }
-        let most = (self.pace.step_bytes / STEP_BYTES_PER_CHANGE).min(self.limits.step_changes);
+        let most = (self.pace.step_bytes / STEP_BYTES_PER_CHANGE)
+            .min(self.limits.step_changes / STEP_SHARE);
         let mut backlog = backlog.to_vec();
         backlog.sort_unstable();
         let ranges = Vec::from_iter(lane.holds.ranges.within(Span::ALL));
