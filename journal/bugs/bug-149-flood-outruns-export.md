@@ -19,7 +19,7 @@ the flood's best second, and 65,536 before that is known (`deciding/export_rate.
 
 Each figure is one run on four cores of a machine with a load average of 30 to 90. The rest takes more than 8 s, probably because the best second overstates the rate.
 
-**Test.** `flood_outruns_export.py`, `a_marker_waits_a_second_for_stragglers_if_over_a_quarter_are_behind_by_our_fault`, `what_export_has_no_time_for_is_not_postponed`, and that of `export_rate.rs`.
+**Test.** `flood_outruns_export.py`, `only_bulk_work_waits_a_second_for_stragglers_if_over_a_quarter_are_behind_by_our_fault`, `what_export_has_no_time_for_is_not_postponed`, and that of `export_rate.rs`.
 
 **Cost.** At least a ninth of a large flood is decided as it comes. Half of `kestrel`'s table on three nodes with 20 clients loaded in 12.3, 18.2 and 9.3 s before, and in 15.3, 9.7 and 14.1 s after.
 Those runs alternated on the same busy cores, and are too noisy to show a cost. The full load was not timed.

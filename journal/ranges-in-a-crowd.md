@@ -1,0 +1,71 @@
+# Ranges, pacing and joiners in a crowd of clients that are behind
+
+Two loads stopped the main job at 4833e38c. Both come from a black-box load generator, on 5 nodes and 32 vCPUs.
+
+- **Many talkers** ([bug 1780](bugs/bug-1780-many-talkers-never-converge.md)): 4,800 clients connect at once. Each originates 60 prefixes, and two also send 300,000. They never got their table.
+- **A rejoin in a crowd** ([bug 1781](bugs/bug-1781-rejoin-in-a-crowd.md)): 1,680 of 2,650 clients read slowly, 250 join, and a node restarts under 12,000 updates a second. It was still `joining` after 40 s, and prompt clients' p99 was 11 to 15 s.
+
+## The causes
+
+**Ranges were bounded for each peer, but not for a node.** A peer that is behind could have 512 in each table, and each change that overtook its backlog added two. Since the fix of bug 902, the last 2,048 changes overtake.
+Every copy of a session read all its ranges four times a second. In a trace of a smaller load, a node went from 5,900 pins to 146,000, and reporting and comparing them took 40% of the profile. Slower export then kept more sessions behind.
+
+**Pacing waited for other clients' backlogs.** Since the fix of bug 149, every marker waited up to 1 s for clients that read promptly and are behind. While export is slow, slow readers look prompt, so each peer's churn got 4,000 prefixes a second.
+The quarter of sessions that may be behind was also reckoned without those in their first table. So the few early clients of a mass connect held the two feeds to about 1,000 routes a second, and the table kept changing for 55 s.
+Clients then share few steps: a node encoded 148,000 of them, against 32,000 when input ended after 12 s.
+
+**The joiner waited for three things in turn.**
+
+1. The Loc-RIB took 9 to 10 s. Its credit took the turns of the donors' threads for a queue on the link, and asked for pieces of 31 KB.
+2. The first question about old values waited 2 to 3 s for the slots' floors.
+3. Old values took 11 s or more. Each lot of 16 copies costs a walk of the table at both ends: 186 MB came for 33 MB of old values. A question was also dropped while a large report lay in export's queue.
+
+## What was built
+
+| change | where |
+| --- | --- |
+| A node's 49,152 ranges are shared by the tables that are behind, with 8 to 512 each. An owner leaves room for the other sessions of the fullest node that copies its own. | `exporting/range_share.rs` |
+| Near that limit, the youngest neighbouring ranges of a backlog are sent early, and so join. | `export/coalescing.rs` |
+| Reports share each slot's sorted pins, and export keeps counts that only differences change. | `exporting/pin_counts.rs` |
+| A step retries wants that found no encoding left only until they have 4,096 ranges together. | `exporting/subscribers.rs` |
+| A marker is answered for churn and for bulk work. Only bulk work waits for backlogs, and only if those are over a quarter of all sessions, and outnumber first tables. A backlog that began with slow reading never counts. | `slot/pacing.rs` |
+| A copy's messages say how long they waited inside nodes, and none is dropped. | `copy_message.rs` |
+| A joiner gets 64 copies at a time, from all owners alike. It asks before the floor has passed, and asks each owner from another position. | `placement.rs`, `exporting/transfer.rs` |
+
+The bound on a backlog's own ranges is soft. Joining them sends changes early, so it may take only half as much as a step of the backlog, and 512 changes. Under heavier churn a peer has more ranges than its share.
+
+## Full size
+
+Each row is **one run**, of a build with counters. The runs were not made in turns, and the last column shows how long the host kept the 32 vCPUs waiting.
+
+@@FIGURES@@
+
+## The study's options
+
+These had 3 nodes on 6 shared cores: 2,400 talkers, and 1,300 clients of which 826 read slowly. [`ranges-trace.patch`](../experiments/ranges-trace.patch) has the switches.
+
+| | talkers, s | settled, s | prompt clients' p99, s |
+| --- | --- | --- | --- |
+| 0.2.0 | 66 | never | 0.37 |
+| 4833e38c | never | never | 24.9, 10.7, 12.8 |
+| 16,384 ranges shared by the sessions behind | 70, 65, 53 | 15.5, 10.6, 9.7 | 0.51, 0.14, 0.15 |
+| no trickle overtakes | 95% at 100 | | |
+| only peers that read slowly are overtaken | never | | |
+| pacing ignores backlogs | | 20.5, 28.7 | 0.94, 3.4 |
+| cheaper reports and retries | | 25.9 | 1.9 |
+| those and the shared ranges | | 11.5 | 0.20 |
+
+At full size the shared ranges alone cured the talkers, but the rejoin still took 40 s, with a p99 of 6.8 s.
+That smaller rejoin also ran twice with the changes above, but 16 copies at a time, on five starved cores: it settled after 27 and 33 s, with a p99 of 3.1 and 7.7 s. Markers took 200 to 400 ms there without waiting for any backlog. The study's patch was not run beside it.
+
+## Costs, and what is left
+
+- **In a crowd, few changes overtake a backlog.** With 400 dual-stack sessions behind on a node, about 10 can be ahead of each table, so bugs 902 and 1300 return there. A second index in each view, for "and all single changes up to here", would cost no range.
+- **Churn is no longer slowed for clients that export cannot keep up with,** and a flood is not while first tables outnumber them. Their backlog is at most one table.
+- While a slot has a joiner its sessions are in no stream, and that is now true of more slots at once.
+- Coalescing uses the encoder for steps that no other peer shares. When the encoder is full, that delays first tables.
+
+## Wrong guesses
+
+- That small offers held the talkers back. With at least 1 MB for each, the load took 53 s against 56: offers were short because a step's encoding was used up.
+- That asking each owner from another position would save most of the old values' bytes. With 16 copies from four owners it fetched 258 MB against 186, so the number of lots matters more. It was not timed alone.
