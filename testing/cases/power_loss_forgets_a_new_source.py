@@ -8,9 +8,6 @@ Promises: H9, awaited are the peers that had routes in the last 10 s; H8.
 Cause: stratus/src/threads/known_peers.rs looks every 100 ms and rests for a second after each save, and nothing waits for it. So a peer's
 first routes are acknowledged and advertised up to 1.1 s, plus the time of a save, before any disk has its address.
 
-Idea: note a peer when its session is established, save additions without the rest, and keep the rest for removals only. To close the
-window altogether, hold a new source's first input until two nodes have saved its address.
-
 AFTER_S sets the time until the loss of power. CONTROL=1 cuts the power 3 s later."""
 
 import os

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// A peer that owes no End-of-RIB counts as done when its table has not grown for this long.
 pub(crate) const QUIET_TIME: Duration = Duration::from_secs(5);
 
+/// A peer stays known for so long after its routes have gone, as an outage ends sessions before the log says so.
+pub(crate) const KNOWN_FOR: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Senders {
     pub(crate) with_routes: BTreeSet<IpAddr>,

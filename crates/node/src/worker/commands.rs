@@ -52,6 +52,13 @@ impl Worker {
             .poll_changed()
     }
 
+    /// These are on this node's disk. From the first call on, new sources wait until they are among them.
+    pub fn note_saved_peers(&mut self, peers: Vec<IpAddr>) {
+        if let Some(deciding) = &mut self.deciding {
+            deciding.stage.deferral().known.handle_saved(peers);
+        }
+    }
+
     /// Counts sessions that have ended with no owner left to see it.
     pub fn count_lost_sessions(&mut self, count: u64) {
         self.bus.events.lost_sessions += count;

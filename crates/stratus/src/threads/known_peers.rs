@@ -21,7 +21,7 @@ use crate::{disk, reactor::Mailbox, spawn};
 
 const FILE: &str = "peers";
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-/// Peers that go must not wear the disk out. A new one is saved at once, as clients have its routes already.
+/// Peers that go must not wear the disk out. A new one is saved at once, as its first route waits for that.
 const BETWEEN_SAVES: Duration = Duration::from_secs(1);
 
 /// Call it before the log has anything for the worker that decides.
@@ -32,6 +32,7 @@ pub(crate) fn start(data_dir: &Path, deciding: Mailbox<worker::Letter>) -> io::R
             worker.remember_peers(saved)
         })));
     }
+    note_saved(&deciding, Vec::new());
     spawn("peers", move || {
         let (mut unsaved, mut has_failed) = (None::<Vec<IpAddr>>, false);
         let (mut last, mut next_save) = (Vec::new(), Instant::now());
@@ -46,14 +47,22 @@ pub(crate) fn start(data_dir: &Path, deciding: Mailbox<worker::Letter>) -> io::R
             if let Some(peers) = unsaved.take_if(|it| has_new(it) || Instant::now() >= next_save) {
                 last.clone_from(&peers);
                 let failure = save(&data_dir, &peers).err();
-                if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
-                    warn!(%error, "cannot save the list of known peers");
+                match &failure {
+                    None => note_saved(&deciding, peers.clone()),
+                    Some(_) if has_failed => {}
+                    Some(error) => warn!(%error, "cannot save the list of known peers"),
                 }
                 (has_failed, unsaved) = (failure.is_some(), failure.map(|_| peers));
                 next_save = Instant::now() + BETWEEN_SAVES;
             }
         }
     })
+}
+
+fn note_saved(deciding: &Mailbox<worker::Letter>, peers: Vec<IpAddr>) {
+    deciding.send(worker::Letter::Call(Box::new(|worker, _| {
+        worker.note_saved_peers(peers)
+    })));
 }
 
 fn load(data_dir: &Path) -> Option<Vec<IpAddr>> {

@@ -6,15 +6,20 @@ use std::net::IpAddr;
 use cluster::NodeId;
 
 use crate::clock::TICK;
+use crate::senders::KNOWN_FOR;
 use crate::view::View;
 
-/// A peer stays known for ten seconds after its routes have gone, as an outage ends sessions before the log says so.
-const FORGET_AFTER_TICKS: u32 = (10_000 / TICK.as_millis()) as u32;
+const FORGET_AFTER_TICKS: u32 = (KNOWN_FOR.as_millis() / TICK.as_millis()) as u32;
 
 #[derive(Default)]
 pub(crate) struct KnownPeers {
     pub(super) all: BTreeSet<IpAddr>,
     has_changed: bool,
+    /// The list on this node's disk, in rising order. None if it keeps no list.
+    saved: Option<Vec<IpAddr>>,
+    /// The new sources that are not in that yet, and those that are, each with the node that has asked.
+    unsaved: BTreeMap<IpAddr, NodeId>,
+    answers: Vec<(IpAddr, NodeId)>,
     /// False in the first start of a cluster, before which no peer can have kept any route.
     pub(super) has_served: bool,
     /// Those that have no routes now, and for how many ticks that has been so outside a restart.
@@ -34,6 +39,33 @@ impl KnownPeers {
     /// All of them, if they have changed since the last call.
     pub(crate) fn poll_changed(&mut self) -> Option<Vec<IpAddr>> {
         std::mem::take(&mut self.has_changed).then(|| self.all.iter().copied().collect())
+    }
+
+    /// These are on this node's disk, in rising order.
+    pub(crate) fn handle_saved(&mut self, peers: Vec<IpAddr>) {
+        let is_saved = |it: &IpAddr, _: &mut _| peers.binary_search(it).is_ok();
+        self.answers.extend(self.unsaved.extract_if(.., is_saved));
+        self.saved = Some(peers);
+    }
+
+    /// The `asker` holds a peer's first route back until its address has been saved.
+    pub(crate) fn handle_new_source(&mut self, peer: IpAddr, asker: NodeId) {
+        let is_new = self.all.insert(peer);
+        self.has_changed |= is_new;
+        if is_new || self.absent.contains_key(&peer) {
+            self.absent.insert(peer, 0);
+        }
+        match &self.saved {
+            Some(saved) if is_new || saved.binary_search(&peer).is_err() => {
+                self.unsaved.insert(peer, asker);
+            }
+            _ => self.answers.push((peer, asker)),
+        }
+    }
+
+    /// The new sources that have been saved, each with the node that is to be told.
+    pub(crate) fn take_answers(&mut self) -> Vec<(IpAddr, NodeId)> {
+        std::mem::take(&mut self.answers)
     }
 
     pub(super) fn add(&mut self, peers: Vec<IpAddr>) {
@@ -68,6 +100,7 @@ impl KnownPeers {
         // A node that knows nobody may have come with an empty disk.
         self.own_list = Some(self.all.clone()).filter(|it| !it.is_empty());
         self.other_lists.clear();
+        (self.unsaved, self.answers) = Default::default();
         self.has_served |= !self.all.is_empty();
     }
 
@@ -90,6 +123,7 @@ impl KnownPeers {
         };
         for (peer, _) in self.absent.extract_if(.., is_due) {
             self.has_changed |= self.all.remove(&peer);
+            self.unsaved.remove(&peer);
         }
     }
 }

@@ -428,6 +428,20 @@ fn a_restarting_peer_waits_for_the_end_of_a_table_to_be_decided_beside_another_s
     assert!(node.withholds_after(0, CLIENT) && !node.withholds_after(2, CLIENT));
 }
 
+/// Bug 1120.
+#[test]
+fn a_new_source_is_confirmed_only_once_it_is_on_disk() {
+    let (mut known, asker) = (KnownPeers::default(), NodeId::of("b"));
+    known.handle_saved(Vec::new());
+    known.handle_new_source(PEER, asker);
+    assert_eq!(known.take_answers(), []);
+    let list = known.poll_changed().unwrap();
+    known.handle_saved(list);
+    assert_eq!(known.take_answers(), [(PEER, asker)]);
+    known.handle_new_source(PEER, asker);
+    assert_eq!(known.take_answers(), [(PEER, asker)]);
+}
+
 /// Bug 1346.
 #[test]
 fn a_source_that_pauses_late_in_its_table_is_awaited_as_long_as_one_that_pauses_early() {

@@ -16,7 +16,8 @@ pub(super) struct RouteDetector {
     header: Vec<u8>,
     /// What is left of the last message.
     body_bytes: usize,
-    has_seen_route: bool,
+    /// How many UPDATEs have begun that are no End-of-RIB.
+    updates: u64,
     is_in_notification: bool,
     /// Its code and subcode.
     error: Vec<u8>,
@@ -31,10 +32,14 @@ impl RouteDetector {
     }
 
     pub(super) fn content(&self, replica: &Replica) -> Content {
-        match self.has_seen_route || !replica.routes.is_empty() {
+        match self.updates > 0 || !replica.routes.is_empty() {
             true => Content::Routes,
             false => Content::Sessions,
         }
+    }
+
+    pub(super) fn updates(&self) -> u64 {
+        self.updates
     }
 
     /// Whether a whole NOTIFICATION has come.
@@ -63,7 +68,7 @@ impl RouteDetector {
             self.header.extend_from_slice(taken);
             if let Some(&[.., high, low, kind]) = self.header.first_chunk::<HEADER_LEN>() {
                 let len = usize::from(u16::from_be_bytes([high, low]));
-                self.has_seen_route |= kind == UPDATE && len > LONGEST_MARKER;
+                self.updates += u64::from(kind == UPDATE && len > LONGEST_MARKER);
                 self.is_in_notification = kind == NOTIFICATION;
                 self.body_bytes = len.saturating_sub(HEADER_LEN);
                 self.header.clear();
@@ -95,7 +100,7 @@ mod tests {
             for piece in stream.chunks(size) {
                 detector.scan(piece);
                 scanned += piece.len();
-                assert_eq!(detector.has_seen_route, scanned >= header_end);
+                assert_eq!(detector.updates > 0, scanned >= header_end);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::Family::LinkState;
-use cluster::{Request, RestartFinding, RestartReport, SlotId};
+use cluster::{NodeId, Request, RestartFinding, RestartReport, SlotId, slot_of};
 
 use super::Slots;
 use super::owner::Stage;
@@ -63,6 +63,12 @@ impl Slots {
             .is_subset(&self.withholding.cut_off)
         {
             self.wake_all();
+        }
+    }
+
+    pub(crate) fn handle_source_saved(&mut self, peer: IpAddr, node: NodeId) {
+        if let Some(owner) = self.owned.get_mut(slot_of(peer)) {
+            (owner.sessions).for_each_of(peer, |it| it.handle_address_saved(node));
         }
     }
 

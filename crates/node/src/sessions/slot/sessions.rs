@@ -87,9 +87,18 @@ impl<S: Named> Sessions<S> {
 
     /// The position of the oldest session of `peer` that is `wanted`.
     pub(crate) fn find(&self, peer: IpAddr, wanted: impl Fn(&S) -> bool) -> Option<usize> {
+        self.positions(peer).find(|&at| wanted(&self.list[at]))
+    }
+
+    pub(super) fn for_each_of(&mut self, peer: IpAddr, mut change: impl FnMut(&mut S)) {
+        for at in Vec::from_iter(self.positions(peer)) {
+            change(&mut self[at]);
+        }
+    }
+
+    fn positions(&self, peer: IpAddr) -> impl Iterator<Item = usize> {
         let serials = self.by_peer.range((peer, 0)..=(peer, u64::MAX));
-        let mut positions = serials.flat_map(|(_, serial)| self.serials.binary_search(serial));
-        positions.find(|&at| wanted(&self.list[at]))
+        serials.flat_map(|(_, serial)| self.serials.binary_search(serial))
     }
 }
 
