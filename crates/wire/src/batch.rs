@@ -31,6 +31,13 @@ impl Segments {
         }
     }
 
+    /// The one frame of an unsigned transmit.
+    pub(crate) fn into_frame(self) -> Frame {
+        let mut frame = Head::new(&self, self.transmit.flags, self.transmit.payload_len()).frame;
+        frame.payload = self.transmit.payload;
+        frame
+    }
+
     fn frames(&self) -> usize {
         (self.transmit.payload_len().div_ceil(self.frame_bytes())).max(1)
     }
@@ -99,16 +106,26 @@ impl Batch {
             match outgoing {
                 Outgoing::Frame(frame) => self.frames.push((frame, 0..0)),
                 Outgoing::Segments(ref it) if let Some(key) = &it.md5_key => self.cut(it, key),
-                Outgoing::Segments(it) => {
-                    let mut frame =
-                        Head::new(&it, it.transmit.flags, it.transmit.payload_len()).frame;
-                    frame.payload = it.transmit.payload;
-                    self.frames.push((frame, 0..0));
-                }
+                Outgoing::Segments(it) => self.frames.push((it.into_frame(), 0..0)),
             }
         }
         for ((number, place), signature) in self.blanks.drain(..).zip(self.texts.hash()) {
             self.frames[number].0.head[place].copy_from_slice(&signature);
+        }
+    }
+
+    /// Whether one of its frames asks the device to cut it into segments.
+    pub fn asks_for_segmentation(&self, number: usize) -> bool {
+        self.frames[number].0.segment_size().is_some()
+    }
+
+    /// Cuts such frames itself, from this number on, for a kernel that refuses them.
+    pub fn segment_from(&mut self, number: usize) {
+        for (frame, hashed) in self.frames.split_off(number) {
+            match crate::merged::segmented(&frame) {
+                Some(all) => self.frames.extend(all.into_iter().map(|it| (it, 0..0))),
+                None => self.frames.push((frame, hashed)),
+            }
         }
     }
 

@@ -1,8 +1,10 @@
-//! Frames in which the kernel or the NIC has merged several TCP segments (GRO, LRO, BIG TCP).
+//! Frames that hold several TCP segments: merged on arrival (GRO, LRO, BIG TCP), or yet to be cut.
 
 use etherparse::{IpNumber, Ipv4HeaderSlice, Ipv6HeaderSlice, TcpSlice};
 
-use crate::frame::{Arrival, ETHER_TYPE_IPV4, Frame, Hop, TCP_CHECKSUM_AT, VNET_BYTES, field};
+use crate::frame::{
+    Arrival, ETHER_TYPE_IPV4, Frame, Hop, SEGMENT_SIZE_AT, TCP_CHECKSUM_AT, VNET_BYTES, field,
+};
 use crate::ip::{self, Datagram, Header};
 
 /// The longest frame whose IP header can state its length, with its `virtio_net_hdr`.
@@ -11,10 +13,10 @@ pub const MAX_FRAME_BYTES: usize = LINK_BYTES + 40 + u16::MAX as usize;
 pub const MAX_MERGED_BYTES: usize = LINK_BYTES + 8 * u16::MAX as usize;
 
 const LINK_BYTES: usize = VNET_BYTES + 14;
-const SEGMENT_SIZE_AT: usize = 4;
 const JUMBO_OPTION_BYTES: usize = 8;
 const PIECE_BYTES: usize = 60_000;
 const FIN: u8 = 1;
+const PSH: u8 = 8;
 
 /// A copy of a frame that arrived, for another trip over a link with this `mtu`.
 ///
@@ -37,14 +39,54 @@ fn resegmented(arrived: &[u8], hop: Hop, mtu: usize) -> Option<Frame> {
 
     let mut frame = Frame::new(hop, arrival.ether_type);
     frame.put(&arrived[LINK_BYTES..data_at]);
-    let seed = ip::checksum(&[&datagram.header.pseudo_header(datagram.payload.len())]);
-    frame.head[tcp_at + TCP_CHECKSUM_AT..][..2].copy_from_slice(&seed.map(|byte| !byte));
     let cut_at = (data.len() > size).then_some(size as u16);
-    frame.offload_tcp(tcp_at, datagram.header.dst.is_ipv4(), cut_at);
+    Some(offloaded(frame, datagram.header, tcp_at, data, cut_at))
+}
+
+/// Adds `data` to a frame that ends with its TCP header, and leaves the checksum to the device.
+fn offloaded(
+    mut frame: Frame,
+    ip: Header,
+    tcp_at: usize,
+    data: &[u8],
+    cut_at: Option<u16>,
+) -> Frame {
+    let seed = ip::checksum(&[&ip.pseudo_header(frame.head.len() - tcp_at + data.len())]);
+    frame.head[tcp_at + TCP_CHECKSUM_AT..][..2].copy_from_slice(&seed.map(|byte| !byte));
+    frame.offload_tcp(tcp_at, ip.dst.is_ipv4(), cut_at);
     if !data.is_empty() {
         frame.payload.push(data.to_vec().into());
     }
-    Some(frame)
+    frame
+}
+
+/// The frames that the device would make of one that asks for segmentation. None for any other frame.
+pub(crate) fn segmented(frame: &Frame) -> Option<Vec<Frame>> {
+    let (size, bytes) = (frame.segment_size()?, frame.to_vec());
+    let arrival = Arrival::parse(&bytes)?;
+    let datagram = Datagram::parse(&arrival)?;
+    let tcp = TcpSlice::from_slice(datagram.payload).ok()?;
+    let one = |(tcp_header, data): (Vec<u8>, &[u8])| {
+        let mut frame = (datagram.header).frame(arrival.hop, tcp_header.len() + data.len());
+        let tcp_at = frame.head.len();
+        frame.put(&tcp_header);
+        offloaded(frame, datagram.header, tcp_at, data, None)
+    };
+    Some(pieces(&tcp, size).map(one).collect())
+}
+
+/// The TCP header and the data of each piece of at most `size` bytes.
+fn pieces<'a>(tcp: &'a TcpSlice<'a>, size: usize) -> impl Iterator<Item = (Vec<u8>, &'a [u8])> {
+    let offsets = (0..).step_by(size);
+    tcp.payload().chunks(size).zip(offsets).map(|(data, at)| {
+        let mut header = tcp.header_slice().to_vec();
+        let seq = tcp.sequence_number().wrapping_add(at as u32);
+        header[4..8].copy_from_slice(&seq.to_be_bytes());
+        if at + data.len() < tcp.payload().len() {
+            header[13] &= !(FIN | PSH);
+        }
+        (header, data)
+    })
 }
 
 /// Passes on a frame as it is, or in pieces if BIG TCP has made it too long for its IP header.
@@ -53,12 +95,7 @@ pub fn split_merged(frame: &[u8], mut handle: impl FnMut(&[u8])) {
     let Some((hop, header, tcp)) = oversized.flatten() else {
         return handle(frame);
     };
-    let mut tcp_header = tcp.header_slice().to_vec();
-    for (data, at) in (tcp.payload().chunks(PIECE_BYTES)).zip((0..).step_by(PIECE_BYTES)) {
-        let is_last = at + data.len() == tcp.payload().len();
-        let seq = tcp.sequence_number().wrapping_add(at as u32);
-        tcp_header[4..8].copy_from_slice(&seq.to_be_bytes());
-        tcp_header[13] = tcp.header_slice()[13] & if is_last { u8::MAX } else { !FIN };
+    for (tcp_header, data) in pieces(&tcp, PIECE_BYTES) {
         let head = header.frame(hop, tcp_header.len() + data.len()).head;
         handle(&[&frame[..VNET_BYTES], &head[VNET_BYTES..], &tcp_header, data].concat());
     }
@@ -134,6 +171,36 @@ mod tests {
         [&frame, &tcp.to_bytes()[..], data].concat()
     }
 
+    /// What the NIC does.
+    fn finish_checksum(sent: &mut [u8]) {
+        let word = |at| usize::from(u16::from_ne_bytes(field(sent, at).unwrap()));
+        let (start, offset) = (VNET_BYTES + word(6), word(8));
+        let sum = ip::checksum(&[&sent[start..]]);
+        sent[start + offset..][..2].copy_from_slice(&sum);
+        sent[..VNET_BYTES].fill(0);
+    }
+
+    #[test]
+    fn bug_1881_a_frame_is_cut_as_the_device_would_cut_it() {
+        let data = Vec::from_iter((0..9001).map(|it| (it % 251) as u8));
+        for address in SOURCES {
+            let whole = forwarded(&merged(address, &data, 500), HOP, 1500);
+            let (frames, mut stream) = (segmented(&whole).unwrap(), Vec::new());
+            assert_eq!(frames.len(), 19);
+            for frame in frames {
+                assert_eq!(segmented(&frame), None);
+                let mut sent = frame.to_vec();
+                finish_checksum(&mut sent);
+                let datagram = Datagram::parse(&Arrival::parse(&sent).unwrap()).unwrap();
+                let tcp = TcpSlice::from_slice(datagram.payload).unwrap();
+                assert_eq!(tcp.sequence_number(), SEQ.wrapping_add(stream.len() as u32));
+                stream.extend_from_slice(tcp.payload());
+                assert!(datagram.checksum_holds() && tcp.fin() == (stream.len() == data.len()));
+            }
+            assert!(stream == data);
+        }
+    }
+
     #[test]
     fn a_merged_frame_is_forwarded_in_segments_that_fit_and_with_a_new_checksum() {
         for (address, most) in SOURCES.into_iter().zip([1460, 1440]) {
@@ -148,11 +215,7 @@ mod tests {
                     forwarded(&merged(address, &vec![7; len], stated), HOP, 1500).to_vec();
                 let word = |at| usize::from(u16::from_ne_bytes(field(&sent, at).unwrap()));
                 assert_eq!((word(SEGMENT_SIZE_AT), sent[1] != 0), (wanted, wanted != 0));
-                // What the NIC does.
-                let (start, offset) = (VNET_BYTES + word(6), word(8));
-                let sum = ip::checksum(&[&sent[start..]]);
-                sent[start + offset..][..2].copy_from_slice(&sum);
-                sent[..VNET_BYTES].fill(0);
+                finish_checksum(&mut sent);
                 let datagram = Datagram::parse(&Arrival::parse(&sent).unwrap()).unwrap();
                 assert!(datagram.checksum_holds() && datagram.payload[20..] == vec![7; len]);
             }

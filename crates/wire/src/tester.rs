@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use crate::bundle::ETHER_TYPE_BUNDLE;
 use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
 use crate::ip::Datagram;
+use crate::segment::Segments;
 use crate::{arp, icmp, ndp, probe};
 
 /// Makes and recognises the frames of one test.
@@ -71,6 +72,30 @@ impl Tester {
     /// A packet of `mtu` bytes, for a node or through a router.
     pub fn packet(&self, to: Mac, src: IpAddr, dst: IpAddr, mtu: u16) -> Frame {
         probe::encode(self.hop(to), src, dst, mtu, &self.mark)
+    }
+
+    /// Two TCP segments in one frame, for the kernel to cut. It is for our own MAC, so no station receives it.
+    pub fn segments(&self, address: IpAddr) -> Frame {
+        const MSS: u16 = 536;
+        const DISCARD_PORT: u16 = 9;
+        let transmit = tcp::Transmit {
+            src: (address, DISCARD_PORT).into(),
+            dst: (address, DISCARD_PORT).into(),
+            seq: 0,
+            ack: 0,
+            flags: tcp::Flags::ACK,
+            window: 0,
+            options: tcp::Options::default(),
+            payload: FromIterator::from_iter([vec![0; 2 * usize::from(MSS)].into()]),
+            mss: MSS,
+        };
+        let segments = Segments {
+            transmit,
+            hop: self.hop(self.mac),
+            ttl: 1,
+            md5_key: None,
+        };
+        segments.into_frame()
     }
 
     /// A bundle with no frame in it.

@@ -55,6 +55,13 @@ impl Host {
             note(self::gateway(gateway, mac, config, node));
             host.gateways.extend(mac.map(|mac| (gateway, mac)));
         }
+        let mut addresses = config.router.addresses.iter();
+        if let Some(error) = addresses.find_map(|&it| segment.refusal_to_segment(it)) {
+            note(Ok(format!(
+                "the kernel refuses TCP segmentation offload on {}: {error}; the node cuts its segments itself, and a newer kernel saves that processor time",
+                node.interface
+            )));
+        }
         for door in &doors {
             let mut macs = answers.get(door).into_iter().flatten();
             if let Some(rival) = macs.find(|mac| !nodes.unwrap_or_default().contains(mac)) {

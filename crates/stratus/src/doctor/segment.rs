@@ -81,6 +81,12 @@ impl Segment {
         found
     }
 
+    /// Why the kernel refuses a frame that asks for TCP segmentation, if it does.
+    pub(super) fn refusal_to_segment(&self, address: IpAddr) -> Option<std::io::Error> {
+        let sent = self.socket.send(&self.tester.segments(address).to_vec());
+        sent.err().filter(crate::packets::is_frames_fault)
+    }
+
     /// Who announces one of these addresses. It asks nobody, as a router may answer for any address.
     pub(crate) fn hear_announcement(&self, addresses: &[IpAddr]) -> Option<(IpAddr, Mac)> {
         let mut found = None;
