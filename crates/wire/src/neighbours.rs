@@ -9,6 +9,9 @@
 //! An IPv4 gateway is asked with ARP probes, which every router answers. But one that stops answering
 //! may be checking its address, and a probe would take that from it. So it is asked from an alias for as
 //! long as it answers those. Two probes follow a question that it misses, to show whether it still does.
+//!
+//! Routers police ARP. So once a gateway has missed a request, any evidence that it forwards counts as an
+//! answer, and while that lasts it is asked only once a second (RFC 4861 sections 7.2.2 and 7.3.1).
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -19,9 +22,13 @@ use ipnet::IpNet;
 use crate::frame::Mac;
 
 const MAX_ON_LINK: usize = 16_384;
-/// How soon an unanswered request for a gateway is repeated. Once it has answered, it is asked three
-/// times as seldom. A neighbour that is silent, or has never answered, is asked half as often.
+/// How soon an unanswered request for a gateway is repeated. A neighbour that is silent, or has never
+/// answered, is asked half as often.
 const RETRY: Duration = Duration::from_millis(50);
+/// How long an answer, or evidence of forwarding, puts the next request off.
+const FRESH_FOR: Duration = RETRY.saturating_mul(3);
+/// The time between requests for a gateway that is known to forward.
+const CONFIRMED_GAP: Duration = Duration::from_secs(1);
 /// After this many questions without an answer, the gateway's MAC may have changed.
 const BROADCAST_AFTER: u8 = 3;
 /// After this many it is silent. Questions are counted, not time, so our own pauses prove nothing.
@@ -109,12 +116,28 @@ struct Gateway {
     unanswered: u8,
     /// The questions since it last fell silent, or came back.
     asked: u32,
+    last_asked_at: Option<Instant>,
+    /// When it last missed a request, and when it was last seen to forward.
+    missed_at: Option<Instant>,
+    confirmed_at: Option<Instant>,
     answers_alias: bool,
     is_avoided: bool,
     is_pinned: bool,
     /// The last, until it is polled, and when the next may be.
     event: Option<GatewayEvent>,
     next_event_at: Option<Instant>,
+}
+
+impl Gateway {
+    fn is_doubted(&self, now: Instant) -> bool {
+        (self.missed_at.max(self.confirmed_at)).is_some_and(|at| now < at + CONFIRMED_GAP)
+    }
+
+    fn confirm(&mut self, at: Instant) {
+        (self.confirmed_at, self.unanswered) = (Some(at), 0);
+        let latest = self.last_asked_at.map(|asked_at| asked_at + CONFIRMED_GAP);
+        self.entry.ask_at = latest.min(Some(at + FRESH_FOR));
+    }
 }
 
 #[derive(Debug, Default)]
@@ -136,6 +159,9 @@ impl Neighbours {
                 entry: Entry::default(),
                 unanswered: SILENT_AFTER,
                 asked: 0,
+                last_asked_at: None,
+                missed_at: None,
+                confirmed_at: None,
                 answers_alias: false,
                 is_avoided: false,
                 is_pinned: false,
@@ -238,7 +264,7 @@ impl Neighbours {
                     gateway.asked = 0;
                 }
                 gateway.answers_alias = heard.answers_alias;
-                (gateway.entry, gateway.unanswered) = (fresh(RETRY * 3), 0);
+                (gateway.entry, gateway.unanswered) = (fresh(FRESH_FOR), 0);
             }
         }
         // An unsolicited message never pushes out an entry, so a flood of it cannot cut off a live session.
@@ -256,6 +282,26 @@ impl Neighbours {
                 false => entry.ask_at = Some(now + PEER_REFRESH),
             }
             self.heard = Some((address, mac));
+        }
+    }
+
+    pub(crate) fn doubted(&self, now: Instant) -> impl Iterator<Item = (IpAddr, Mac)> {
+        let doubted = self.gateways.iter().filter(move |it| it.is_doubted(now));
+        doubted.filter_map(|it| Some((it.address, it.entry.mac?)))
+    }
+
+    pub(crate) fn confirm(&mut self, address: IpAddr, at: Instant) {
+        if let Some(gateway) = self.gateways.iter_mut().find(|it| it.address == address) {
+            gateway.confirm(at);
+        }
+    }
+
+    /// ACKs keep a gateway alive, but do not revive one: idle sessions' KEEPALIVEs would make it flap.
+    pub(crate) fn confirm_delivery(&mut self, address: IpAddr, at: Instant, now: Instant) {
+        let is_news = |it: &&Gateway| it.confirmed_at < Some(at) && now < at + FRESH_FOR;
+        let is_wanted = |it: &&Gateway| it.is_doubted(now) && it.unanswered < SILENT_AFTER;
+        if let Some(gateway) = self.gateway_to(address).filter(is_news).filter(is_wanted) {
+            self.confirm(gateway.address, at);
         }
     }
 
@@ -305,7 +351,11 @@ impl Neighbours {
             BROADCAST_AFTER..SILENT_AFTER => (RETRY, None),
             SILENT_AFTER.. => (RETRY * 2, None),
         };
-        gateway.entry.ask_at = Some(now + gap);
+        let fresh_until = gateway.confirmed_at.map(|at| at + FRESH_FOR);
+        gateway.entry.ask_at = fresh_until.max(Some(now + gap));
+        if gateway.last_asked_at.replace(now).is_some() && gateway.unanswered > 0 {
+            gateway.missed_at = Some(now);
+        }
         gateway.asked = gateway.asked.saturating_add(1);
         let is_rare_turn = gateway.asked.is_power_of_two();
         let is_from_alias = match (gateway.answers_alias, gateway.unanswered) {
@@ -371,6 +421,50 @@ mod tests {
         assert_eq!((asked_at[0], asked_at[7]), (Some(mac), None));
         neighbours.learn(answer(gateway, mac), now);
         assert!(!neighbours.is_gateway_silent(gateway));
+    }
+
+    /// A gateway answers once, and then gives only `evidence` at each tick for 10 s. Returns how often
+    /// it was asked in that time, and how long after that it is silent.
+    fn without_answers(evidence: impl Fn(&mut Neighbours, IpAddr, Instant)) -> (usize, Duration) {
+        let (start, gateway) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        let (mut neighbours, mut asked) = (Neighbours::default(), 0);
+        neighbours.configure(&[gateway], Vec::new());
+        neighbours.learn(answer(gateway, Mac([2; 6])), start);
+        assert_eq!(neighbours.doubted(start).count(), 0);
+        let (mut now, end) = (start, start + Duration::from_secs(10));
+        while !neighbours.is_gateway_silent(gateway) {
+            now += Duration::from_millis(1);
+            asked += usize::from(neighbours.poll_question(now).is_some() && now < end);
+            if now < end && (now - start).as_millis() % 50 == 49 {
+                evidence(&mut neighbours, gateway, now);
+            }
+        }
+        (asked, now.saturating_duration_since(end))
+    }
+
+    #[test]
+    fn bug_1882_a_gateway_that_forwards_is_alive_and_asked_once_a_second() {
+        let by_echoes = without_answers(|neighbours, gateway, now| {
+            if neighbours.doubted(now).any(|it| it.0 == gateway) {
+                neighbours.confirm(gateway, now);
+            }
+        });
+        let by_acks = without_answers(|it, gateway, now| it.confirm_delivery(gateway, now, now));
+        assert_eq!([by_echoes, by_acks], [(11, Duration::from_millis(499)); 2]);
+    }
+
+    #[test]
+    fn an_ack_neither_counts_twice_nor_revives_a_gateway() {
+        let once = std::cell::OnceCell::new();
+        let (_, silent_after) = without_answers(|neighbours, gateway, now| {
+            neighbours.confirm_delivery(gateway, *once.get_or_init(|| now + RETRY * 4), now);
+        });
+        assert!(silent_after.is_zero());
+        let (now, gateway) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        let mut neighbours = Neighbours::default();
+        neighbours.configure(&[gateway], Vec::new());
+        neighbours.confirm_delivery(gateway, now, now);
+        assert!(neighbours.is_gateway_silent(gateway));
     }
 
     /// The times, after its last answer, at which a gateway is sent probes in a silence of 100 s.

@@ -125,6 +125,21 @@ impl Port {
         self.neighbours.avoid(is_avoided);
     }
 
+    /// The gateways for which evidence of forwarding is wanted, as ARP or neighbour discovery has gone unanswered.
+    pub fn doubted_gateways(&self, now: Instant) -> impl Iterator<Item = (IpAddr, Mac)> {
+        self.neighbours.doubted(now)
+    }
+
+    /// Takes note that one of those has just forwarded a packet of ours.
+    pub fn confirm_gateway(&mut self, gateway: IpAddr, now: Instant) {
+        self.neighbours.confirm(gateway, now);
+    }
+
+    /// Takes note that a peer behind the gateway, in the IP version of `address`, acknowledged new bytes `at` that time.
+    pub fn confirm_delivery(&mut self, address: IpAddr, at: Instant, now: Instant) {
+        self.neighbours.confirm_delivery(address, at, now);
+    }
+
     /// What it knows of its gateways, for the ports of other threads.
     pub fn gateways(&self) -> impl Iterator<Item = GatewayState> {
         self.neighbours.gateways()

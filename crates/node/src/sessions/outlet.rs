@@ -19,6 +19,8 @@ pub(super) struct Outlet {
     pub(super) rack_peers: RackPeers,
     ways: Ways,
     wakes_peers: bool,
+    /// As steering was last told, by IP version.
+    delivered_at: [Option<Instant>; 2],
     /// Emptied after every step, which bounds what is put in.
     pub(super) frames: VecDeque<Outgoing>,
 }
@@ -33,6 +35,7 @@ impl Outlet {
                 ..Ways::default()
             },
             wakes_peers: false,
+            delivered_at: [None; 2],
             frames: VecDeque::new(),
         }
     }
@@ -55,6 +58,14 @@ impl Outlet {
         let arrivals = self.rack_peers.take();
         if !arrivals.is_empty() && bus.has_room(Address::Steering) {
             bus.tell_steering(ToSteering::RackPeers(arrivals));
+        }
+    }
+
+    /// An ACK from behind a gateway shows that the gateway forwards (RFC 4861 section 7.3.1).
+    pub(super) fn report_deliveries(&mut self, delivered_at: [Option<Instant>; 2], bus: &mut Bus) {
+        if delivered_at != self.delivered_at && bus.has_room(Address::Steering) {
+            self.delivered_at = delivered_at;
+            bus.tell_steering(ToSteering::Delivered(delivered_at));
         }
     }
 

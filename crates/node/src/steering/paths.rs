@@ -63,6 +63,19 @@ pub(crate) fn reach(paths: PeerPaths, door: &Door) -> [Reach; 2] {
 }
 
 impl super::Steering {
+    /// ACKs reach a node with a deaf port over the nodes' own links, so they count only while probes find no fault.
+    pub(super) fn handle_deliveries(&mut self, times: [Option<Instant>; 2], now: Instant) {
+        let Some((door, view)) = &mut self.door else {
+            return;
+        };
+        for &service in &view.config.router.addresses {
+            let ip = usize::from(service.is_ipv6());
+            if let Some(at) = times[ip].filter(|_| self.prober.path(ip, false) == PeerPath::Up) {
+                door.confirm_delivery(service, at, now);
+            }
+        }
+    }
+
     /// A shadow sends no probes, so this is all that it knows before it is given sessions.
     pub(crate) fn first_out_of_reach(&self, peers: &[IpAddr], now: Instant) -> Option<IpAddr> {
         let (door, view) = self.door.as_ref()?;

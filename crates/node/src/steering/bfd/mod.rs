@@ -17,7 +17,7 @@ use cluster::{NodeId, Role, slot_of};
 use serde::{Deserialize, Serialize};
 use wire::{Mac, Udp};
 
-use super::probes::Probe;
+use super::probes::{Echo, Probe};
 use super::relay::Relayed;
 use super::{Steering, is_routed};
 use crate::bus::Bus;
@@ -126,7 +126,7 @@ fn senders(view: &View) -> Vec<NodeId> {
 
 impl Steering {
     pub(super) fn handle_udp(&mut self, udp: Udp<'_>, bus: &mut Bus, now: Instant) {
-        let Some((door, view)) = &self.door else {
+        let Some((door, view)) = &mut self.door else {
             return;
         };
         if udp.port != wire::PROBE_PORT {
@@ -143,6 +143,12 @@ impl Steering {
             .position(|it| it.handle_probe(udp.body))
         {
             self.run_self_test(Scope::all()[at], bus, now);
+        } else if let Some(echo) = self.prober.handle_echo(udp.body, udp.dst, view) {
+            match echo {
+                Echo::Requested(reply) if self.lease.holds(now) => door.send_probe(reply),
+                Echo::Requested(_) => {}
+                Echo::Returned(gateway) => door.confirm_gateway(gateway, now),
+            }
         } else if self.prober.handle_probe(udp.body) {
             self.lease = Default::default();
         }

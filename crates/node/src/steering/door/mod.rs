@@ -392,6 +392,18 @@ impl Door {
         self.port.is_gateway_silent(service)
     }
 
+    pub(crate) fn doubted_gateways(&self, now: Instant) -> Vec<(IpAddr, Mac)> {
+        self.port.doubted_gateways(now).collect()
+    }
+
+    pub(crate) fn confirm_gateway(&mut self, gateway: IpAddr, now: Instant) {
+        self.port.confirm_gateway(gateway, now);
+    }
+
+    pub(crate) fn confirm_delivery(&mut self, service: IpAddr, at: Instant, now: Instant) {
+        self.port.confirm_delivery(service, at, now);
+    }
+
     pub(crate) fn avoid_gateways(&mut self, is_avoided: impl Fn(IpAddr) -> bool) {
         self.port.avoid_gateways(is_avoided);
     }

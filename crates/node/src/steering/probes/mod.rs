@@ -8,6 +8,7 @@
 //! which shows whose fault it is. Across a routed `fabric` the ways are others, and the rest is the same.
 //! There a last probe tells a node that its tenure has ended, as its own links may bring it nothing.
 
+mod echo;
 mod fabric;
 #[cfg(test)]
 mod fabric_tests;
@@ -28,6 +29,8 @@ use wire::Mac;
 
 use crate::clock::TICK;
 use crate::view::View;
+pub(crate) use echo::Echo;
+use echo::Echoes;
 use fabric::Fabric;
 pub(crate) use fabric::{Router, racks};
 use stamp::{Keeper, Key, Stamp};
@@ -41,6 +44,9 @@ const MOST_UNJUDGED: usize = 8;
 const WAYS: usize = 4;
 /// In place of a way: the probe's number is a tenure of its receiver that has ended.
 const DISMISSAL: usize = WAYS;
+/// In place of a way: the probe is an `echo` for its receiver to answer, or the answer.
+const ECHO_REQUEST: usize = WAYS + 1;
+const ECHO_REPLY: usize = WAYS + 2;
 
 /// The ways' numbers, for IPv4 (0) and IPv6 (1).
 const fn direct(ip: usize) -> usize {
@@ -129,6 +135,8 @@ struct Other {
     /// Its ways to us.
     ways: [Way; WAYS],
     unjudged: VecDeque<(Instant, Notice)>,
+    /// The number of its last echo, so that a copy of one draws no answer.
+    last_echo: u64,
 }
 
 pub(crate) struct Prober {
@@ -143,6 +151,7 @@ pub(crate) struct Prober {
     pub(super) router_works: [bool; 2],
     /// Under `routed` steering.
     fabric: Option<Fabric>,
+    echoes: Echoes,
 }
 
 impl Prober {
@@ -156,6 +165,7 @@ impl Prober {
             doors: [None; 2],
             router_works: [false; 2],
             fabric: None,
+            echoes: Echoes::default(),
         }
     }
 
@@ -295,6 +305,7 @@ impl Prober {
             fabric.weigh(&self.others);
         }
         self.ticks += 1;
+        self.expire_echoes();
         if self.ticks.is_multiple_of(TICKS_PER_VISIT) {
             // Each node begins after itself, so that they do not all visit the same one.
             let turn = self.others.range(..view.me).count() + self.ticks / TICKS_PER_VISIT;
@@ -457,6 +468,7 @@ impl Other {
             is_probing: [false; 2],
             ways: Default::default(),
             unjudged: VecDeque::new(),
+            last_echo: 0,
         }
     }
 
