@@ -8,6 +8,6 @@
 
 **The fix.** The stack wins again, unless one of its further labels would have a traffic class.
 
-**The test.** `bug_1192_a_stack_needs_no_capability`.
+**The test.** `bug_1192_the_groups_key_says_which_is_meant`.
 
-**The cost.** Part of bug 912 is open again.
+**The cost.** Part of bug 912 was open again, until `ambiguous_labels` replaced the guess.

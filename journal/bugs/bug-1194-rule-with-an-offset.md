@@ -10,4 +10,4 @@
 
 **The test.** The case.
 
-**The cost.** Bug 917 is open.
+**The cost.** Bits after an offset are never cleared.

@@ -6,8 +6,8 @@
 
 **The cause.** With the fix of [bug 917](bug-917-spare-bits.md), the releases had different keys for it. The peer was sent the new spelling and then the old one's withdrawal, and took both for one route.
 
-**The fix.** That fix was undone before any release.
+**The fix.** That fix was undone before any release. Now that flowspec clears the bits again, a shadow refuses such a rule.
 
-**The test.** The sample `0x0107c1` in `codec/services.rs` keeps its spare bit.
+**The test.** `hand_over_refuses_a_rule_with_spare_bits.py`.
 
-**The cost.** Bug 917 is open.
+**The cost.** The peer must withdraw the rule before the hand-over.

@@ -10,6 +10,6 @@
 
 **The test.** The two tests whose names begin with `bug_910`.
 
-**The cost.** An SR policy crosses eBGP only with `attributes.allow = [23]`. Without that it never arrived in a usable form.
+**The cost.** Until [bug 1850](bug-1850-ebgp-evpn-loses-its-tunnels.md) was fixed, an SR policy crossed eBGP only with `attributes.allow = [23]`.
 
 **Not chosen.** Keeping the attribute in these families would let segment lists out of the AS under settings that are documented to stop them.

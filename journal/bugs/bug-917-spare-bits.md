@@ -1,6 +1,6 @@
 # Bug 917: the bits after a prefix's length make another route
 
-Open. Its fix was undone.
+Fixed for flowspec. EVPN type 5 is open.
 
 **Who found it.** A tester of the address families.
 
@@ -8,7 +8,13 @@ Open. Its fix was undone.
 
 **The cause.** Those two codecs copy the bytes into the key.
 
-**The fix that was tried** cleared the bits ([the patch](../../experiments/clear-spare-bits.patch)), and the case passed. It caused bugs [1194](bug-1194-rule-with-an-offset.md) and [1195](bug-1195-upgrade-withdraws-a-respelt-route.md).
+**The fix.** Flowspec clears the bits where the offset is 0, which leaves GoBGP's rules of bug 1194 alone. A shadow refuses a hand-over from a release that holds such a spelling, and names the rule, so bug 1195 cannot happen.
+The test is `bug_917_a_rule_loses_the_bits_after_a_prefix_but_not_after_an_offset`.
+
+**What is left.** RFC 9136 does not call these bits irrelevant, and FRR 8.4 and GoBGP 3.10 keep such an EVPN route too.
+After a hand-over back to an older release, that holds the cleared rule, and misses a withdrawal with the bits set.
+
+**The first fix** cleared the bits ([the patch](../../experiments/clear-spare-bits.patch)), and the case passed. It caused bugs [1194](bug-1194-rule-with-an-offset.md) and [1195](bug-1195-upgrade-withdraws-a-respelt-route.md).
 Those hurt peers that spell a route in one way, while this bug needs a peer that spells it in two.
 
 **Other ways,** worked through and not built:

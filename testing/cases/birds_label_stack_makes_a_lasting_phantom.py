@@ -8,7 +8,7 @@ BIRD's session ends. Nothing is logged. Release 0.2.0 reads all three rightly.
 
 Promises: F3 (no NLRI is changed), F7, B2, B3.
 
-CONTROL=1 gives each route only its first label.
+All three also read as one label, so the group says that they are stacks. CONTROL=1 gives each route only its first label.
 """
 
 from families import *
@@ -65,4 +65,4 @@ def check(lab):
 
 if not shutil.which("bird"):
     sys.exit(2)
-run_lab(check, config(offer(LU4, LU6)), seconds=80)
+run_lab(check, config(offer(LU4, LU6) + 'ambiguous_labels = "stack"'), seconds=80)

@@ -12,6 +12,22 @@ pub const MAX_EXTENDED_MESSAGE: usize = 65535;
 /// Stands in for an AS number that does not fit two bytes (RFC 6793).
 pub(crate) const AS_TRANS: u16 = 23456;
 
+/// How to read a labelled NLRI whose first label lacks the bottom-of-stack bit, if it fits both one label
+/// and a stack, and the Multiple Labels capability was not exchanged. The two readings name different prefixes.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum AmbiguousLabels {
+    /// Both prefixes are treated as withdrawn, unless only one reading has a valid route distinguisher.
+    #[default]
+    Refuse,
+    /// As one label (RFC 8277 section 2.2).
+    Single,
+    /// As a stack (RFC 3107), which is what BIRD, GoBGP and ExaBGP mean.
+    Stack,
+}
+
 /// All that the decoder and the encoder need to know about a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Dialect {
@@ -41,6 +57,8 @@ pub struct Dialect {
     pub is_over_ipv6: bool,
     /// The peer's withdrawal of a VPLS label block is only of that block.
     pub has_block_in_key: bool,
+    /// What the peer means by labels that can be read in two ways.
+    pub ambiguous_labels: AmbiguousLabels,
 }
 
 impl Dialect {
@@ -75,6 +93,7 @@ impl Dialect {
             most_labels: ByFamily::from_fn(|it| self.most_labels[it] * u8::from(it == family)),
             is_over_ipv6: self.is_over_ipv6 && family == Family::RtConstrain,
             has_block_in_key: false,
+            ambiguous_labels: AmbiguousLabels::Refuse,
             ..*self
         }
     }
@@ -97,6 +116,7 @@ impl Default for Dialect {
             external: false,
             is_over_ipv6: false,
             has_block_in_key: false,
+            ambiguous_labels: AmbiguousLabels::Refuse,
         }
     }
 }

@@ -22,7 +22,7 @@ pub use attributes::{
     INTERNAL_ATTRIBUTES, LLGR_STALE, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, NO_LLGR, Origin,
     OtherAttribute, Segment, SegmentKind, is_of_a_route, is_removable,
 };
-pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
+pub use dialect::{AmbiguousLabels, Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{ByFamily, Families, Family, Membership};
 pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, may_hold_update, message_len};
 pub use nlri::{
@@ -38,4 +38,6 @@ pub use open::{
 pub use prefix::{BadPrefix, Prefix};
 pub use reader::Reader;
 pub use refresh::{Refresh, RefreshKind};
-pub use update::{Fault, Problem, Unsendable, Update, Verdict, end_of_rib, first_key, is_host};
+pub use update::{
+    Fault, Problem, Unsendable, Update, UpdateSizer, Verdict, end_of_rib, first_key, is_host,
+};

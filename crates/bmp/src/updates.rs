@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 
 use bgp::{
     Attributes, ByFamily, Dialect, Families, Family, Format, Key, Payload, Reader, Route,
-    with_format,
+    UpdateSizer, with_format,
 };
 
 use crate::message::About;
 use crate::mirror::{ACCEPTED, Held};
 
 const FULL_BYTES: usize = 256 << 10;
-const PATH_ID_BYTES: usize = 4;
-/// BMP's headers, BGP's, and that of MP_REACH_NLRI.
-const HEADERS_BYTES: usize = 96;
+/// The common header and the per-peer header, which come before each UPDATE.
+const HEADERS_BYTES: usize = 48;
 
 /// A key, its path id and its payload.
 type Named = (Key, u32, Vec<u8>);
@@ -35,8 +34,7 @@ struct Alike {
     /// Withdrawals have none.
     attrs: Option<WireAttrs>,
     routes: Vec<Named>,
-    /// About what is left in the last of their UPDATEs.
-    room_bytes: usize,
+    sizer: UpdateSizer,
 }
 
 /// The routes that wait to be written.
@@ -51,23 +49,20 @@ pub(crate) struct Updates {
 impl Updates {
     pub(crate) fn add(&mut self, version: usize, route: &Held<'_>, attrs: Option<Hashed<'_>>) {
         let ((attrs, hash), family) = (attrs.unzip(), route.key.family());
-        let alike = self
-            .all
-            .entry((version, family, hash))
-            .or_insert_with(|| Alike {
-                attrs: attrs.map(WireAttrs::of),
+        let dialect = dialect(Families::ALL);
+        let alike = self.all.entry((version, family, hash)).or_insert_with(|| {
+            let attrs = attrs.map(WireAttrs::of);
+            let sent = attrs.as_ref().map(|it| &it.0[..]);
+            Alike {
+                sizer: with_format!(family, F => UpdateSizer::of::<F>(family, sent, &dialect)),
+                attrs,
                 routes: Vec::new(),
-                room_bytes: 0,
-            });
+            }
+        });
         let named = (route.key.clone(), route.path_id, route.payload.to_vec());
-        let nlri_bytes = PATH_ID_BYTES + with_format!(family, F => wire_len::<F>(&named));
-        if alike.room_bytes < nlri_bytes {
-            let empty_bytes = HEADERS_BYTES + attrs.map_or(0, <[u8]>::len);
-            alike.room_bytes = bgp::MAX_EXTENDED_MESSAGE.saturating_sub(empty_bytes);
-            self.bytes += empty_bytes;
-        }
-        alike.room_bytes = alike.room_bytes.saturating_sub(nlri_bytes);
-        self.bytes += nlri_bytes;
+        let (bytes, begins_update) =
+            with_format!(family, F => alike.sizer.add(&typed::<F>(&named), &dialect));
+        self.bytes += bytes + HEADERS_BYTES * usize::from(begins_update);
         alike.routes.push(named);
     }
 
@@ -77,16 +72,7 @@ impl Updates {
 
     /// Writes them, and forgets them.
     pub(crate) fn write(&mut self, about: &About<'_>, out: &mut Vec<u8>) {
-        // It can carry whatever any peer may have sent.
-        let dialect = Dialect {
-            families: Families::ALL,
-            four_byte_as: true,
-            max_message: bgp::MAX_EXTENDED_MESSAGE,
-            add_path_out: about.up.add_path,
-            extended_next_hop: Families::ALL,
-            most_labels: ByFamily::all(bgp::MOST_LABELS),
-            ..Dialect::default()
-        };
+        let dialect = dialect(about.up.add_path);
         let mut updates = Vec::new();
         for ((version, family, _), alike) in std::mem::take(self).all {
             guard::progress();
@@ -105,9 +91,17 @@ fn typed<F: Format>((key, path_id, payload): &Named) -> Route<F> {
     }
 }
 
-fn wire_len<F: Format>(named: &Named) -> usize {
-    let route = typed::<F>(named);
-    F::wire_len(&route.key, route.payload)
+/// It can carry whatever any peer may have sent.
+fn dialect(add_path_out: Families) -> Dialect {
+    Dialect {
+        families: Families::ALL,
+        four_byte_as: true,
+        max_message: bgp::MAX_EXTENDED_MESSAGE,
+        add_path_out,
+        extended_next_hop: Families::ALL,
+        most_labels: ByFamily::all(bgp::MOST_LABELS),
+        ..Dialect::default()
+    }
 }
 
 fn encode<F: Format>(out: &mut Vec<u8>, alike: &Alike, dialect: &Dialect) {

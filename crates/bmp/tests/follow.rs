@@ -27,6 +27,7 @@ const DIALECT: Dialect = Dialect {
     takes_stale: false,
     is_over_ipv6: false,
     has_block_in_key: false,
+    ambiguous_labels: bgp::AmbiguousLabels::Refuse,
     external: false,
 };
 
@@ -322,6 +323,22 @@ fn routes_that_each_fill_an_update_are_written_a_few_at_a_time() {
     assert!(bench.round(usize::MAX, 1) > 6 << 20);
     assert_eq!(bench.held.len(), 200);
     assert!(bench.longest_output < 512 << 10, "{}", bench.longest_output);
+}
+
+#[test]
+fn bug_1880_so_are_those_on_both_sides_of_4096_bytes() {
+    for len in (3980..4030).step_by(3) {
+        let mut bench = Bench::new();
+        bench.routes_per_read = 4096;
+        (0..300).for_each(|it| bench.receive(&with_attribute(it, 0xc0, len)));
+        bench.round(usize::MAX, 1);
+        assert_eq!(bench.held.len(), 600);
+        assert!(
+            bench.longest_output < 512 << 10,
+            "{len}: {}",
+            bench.longest_output
+        );
+    }
 }
 
 #[test]

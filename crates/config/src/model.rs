@@ -134,7 +134,9 @@ pub struct Group {
     /// A replaced VPLS label block is withdrawn. Turn it on for peers that take the block for part of
     /// the key. It is off because any other peer would lose the route (bug 524 in the journal).
     pub vpls_block_in_key: bool,
-    /// The type codes of the attributes that its peers are never sent.
+    /// What its peers mean by labels that can be read in two ways.
+    pub ambiguous_labels: bgp::AmbiguousLabels,
+    /// The type codes of the attributes that its peers are sent only in families that need them.
     pub withheld: Vec<u8>,
     /// The next hop of what they are sent.
     pub next_hop: NextHop,
@@ -180,6 +182,12 @@ pub struct Group {
 }
 
 impl Group {
+    /// Adds to a session's dialect what no OPEN can say.
+    pub fn complete(&self, dialect: &mut bgp::Dialect) {
+        dialect.has_block_in_key = self.vpls_block_in_key;
+        dialect.ambiguous_labels = self.ambiguous_labels;
+    }
+
     /// The name under which decisions list the paths that it is offered. That is its location, but a
     /// membership's path is chosen among those that its export rules let through.
     pub fn ranking_in(&self, family: bgp::Family) -> LocationId {

@@ -39,7 +39,10 @@ fn import(
     let (peer, prefix) = (ip(peer), prefix.parse::<Prefix>().unwrap());
     let entry = config.peer(peer).unwrap();
     let policy = &entry.group.import;
-    assert_eq!(policy.filter(entry.asn.unwrap_or(0), &mut attrs), Ok(()));
+    assert_eq!(
+        policy.filter(bgp::Family::Ipv4, entry.asn.unwrap_or(0), &mut attrs),
+        Ok(())
+    );
     let (mut last, known) = (0, (&[][..], &mut Misses::default()));
     match policy
         .trace(known, prefix.into(), peer, &mut attrs, 65000, |it| {

@@ -274,8 +274,39 @@ fn filtered(keys: &str, mut attrs: Attributes, others: &[(u8, u8)]) -> Option<Ve
         attrs.others.extend(vec![0; len.into()]);
     }
     let import = &config.peer(ip("10.0.0.1")).unwrap().group.import;
-    let accepted = import.filter(64500, &mut attrs).is_ok();
+    let accepted = import.filter(bgp::Family::Ipv4, 64500, &mut attrs).is_ok();
     accepted.then(|| attrs.other_attributes().map(|it| it.code).collect())
+}
+
+#[test]
+fn bug_1850_an_ebgp_route_keeps_the_internal_attributes_that_its_family_needs() {
+    use bgp::Family::*;
+    const VXLAN: u64 = 0x030c_0000_0000_0008;
+    let text = "router = { asn = 65000, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+        group.g = { role = 'ebgp', attributes.discard = [36] }
+        peer = [{ address = '10.0.0.1', group = 'g' }]";
+    let config = Config::parse(text).unwrap();
+    let import = &config.peer(ip("10.0.0.1")).unwrap().group.import;
+    for (family, codes, communities) in [
+        (Evpn, &[22, 23, 40][..], &[VXLAN][..]),
+        (Vpnv6, &[23, 40, 128], &[VXLAN]),
+        (Vpls, &[22], &[]),
+        (Ipv4Labelled, &[], &[]),
+        (Ipv6, &[], &[]),
+    ] {
+        let mut attrs = route();
+        attrs.extended_communities = vec![VXLAN, 0x4300 << 48];
+        attrs.others = [22, 23, 36, 40, 128]
+            .map(|code| [0xc0, code, 1, 0])
+            .concat();
+        assert_eq!(import.filter(family, 64500, &mut attrs), Ok(()));
+        let kept = Vec::from_iter(attrs.other_attributes().map(|it| it.code));
+        assert_eq!(
+            (&*kept, &*attrs.extended_communities),
+            (codes, communities),
+            "{family}"
+        );
+    }
 }
 
 #[test]
@@ -450,6 +481,9 @@ fn communities_that_crash_gobgp_do_not_come_in_from_ebgp() {
     let harmless = [attrs.extended_communities.clone(), vec![0x800a << 48]].concat();
     let harmful = [0x800b, 0x810b, 0x820b].map(|kind: u64| kind << 48);
     attrs.extended_communities = [&harmless[..], &harmful].concat();
-    assert_eq!(policy(&[("", ACCEPT)]).filter(64500, &mut attrs), Ok(()));
+    assert_eq!(
+        policy(&[("", ACCEPT)]).filter(bgp::Family::Ipv4, 64500, &mut attrs),
+        Ok(())
+    );
     assert_eq!(attrs.extended_communities, harmless);
 }

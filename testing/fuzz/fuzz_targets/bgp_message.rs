@@ -78,6 +78,7 @@ fn dialect(choices: u8) -> Dialect {
         external: chosen(5),
         is_over_ipv6: false,
         has_block_in_key: false,
+        ambiguous_labels: bgp::AmbiguousLabels::Refuse,
     }
 }
 

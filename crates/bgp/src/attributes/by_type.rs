@@ -4,17 +4,23 @@ use super::{
     Attributes,
     wire::{self, Raw, code},
 };
+use crate::Family;
+
+const CONNECTOR: u8 = 20;
+const PE_DISTINGUISHER_LABELS: u8 = 27;
+const D_PATH: u8 = 36;
+const BFD_DISCRIMINATOR: u8 = 38;
 
 /// The attributes that describe labels, tunnels and VPNs inside one network. They mean nothing in
-/// another, and their RFCs ask for them to be stopped at its border.
+/// another, and are stopped at its border, unless the route's family [needs](Family::needs_attribute) them.
 pub const INTERNAL_ATTRIBUTES: [u8; 10] = [
-    20, // Connector (RFC 6037)
+    CONNECTOR, // RFC 6037
     code::PMSI_TUNNEL,
     code::TUNNEL_ENCAPSULATION,
-    27, // PE Distinguisher Labels (RFC 6514)
-    36, // D-PATH
-    37, // Service Function Path (RFC 9015)
-    38, // BFD Discriminator (RFC 9026)
+    PE_DISTINGUISHER_LABELS, // RFC 6514
+    D_PATH,
+    37,                // Service Function Path (RFC 9015)
+    BFD_DISCRIMINATOR, // RFC 9026
     code::PREFIX_SID,
     41, // BIER (RFC 9793)
     code::ATTR_SET,
@@ -23,7 +29,28 @@ pub const INTERNAL_ATTRIBUTES: [u8; 10] = [
 /// The type and subtype of the extended communities of which the same is true: Encapsulation
 /// (RFC 9012 section 11) and Origin Validation State (RFC 8097 section 2). The last three are
 /// experimental, and GoBGP 3.10 crashes on them.
-const INTERNAL_COMMUNITIES: [u64; 5] = [0x030c, 0x4300, 0x800b, 0x810b, 0x820b];
+const INTERNAL_COMMUNITIES: [u64; 5] = [ENCAPSULATION, 0x4300, 0x800b, 0x810b, 0x820b];
+const ENCAPSULATION: u64 = 0x030c;
+
+impl Family {
+    /// Whether its routes say with this one of the [`INTERNAL_ATTRIBUTES`] how to forward, or where a
+    /// VPN's route has been. An eBGP session in such a family extends the service, and is no border for it.
+    pub fn needs_attribute(self, attribute: u8) -> bool {
+        use Family::*;
+        let is_mvpn = matches!(self, Ipv4Mvpn | Ipv6Mvpn);
+        match attribute {
+            code::TUNNEL_ENCAPSULATION if matches!(self, Ipv4SrPolicy | Ipv6SrPolicy) => true,
+            code::TUNNEL_ENCAPSULATION | code::PREFIX_SID => {
+                is_mvpn || matches!(self, Vpnv4 | Vpnv6 | Evpn)
+            }
+            code::PMSI_TUNNEL => is_mvpn || matches!(self, Evpn | Vpls),
+            PE_DISTINGUISHER_LABELS | BFD_DISCRIMINATOR => is_mvpn,
+            D_PATH => matches!(self, Vpnv4 | Vpnv6 | Evpn),
+            CONNECTOR | code::ATTR_SET => matches!(self, Vpnv4 | Vpnv6),
+            _ => false,
+        }
+    }
+}
 
 /// The flags and type of the list of dropped attributes. It sorts last, and no real attribute that
 /// is kept has these flags.
@@ -169,8 +196,22 @@ impl Attributes {
         }
     }
 
-    /// Takes out the extended communities that are meant for the inside of one network.
-    pub fn remove_internal_communities(&mut self) {
-        (self.extended_communities).retain(|value| !INTERNAL_COMMUNITIES.contains(&(value >> 48)));
+    /// Takes out those of these [`INTERNAL_ATTRIBUTES`] that a route of `family` does not need.
+    #[inline]
+    pub fn remove_unless_needed(&mut self, codes: &[u8], family: Family) {
+        if !self.others.is_empty() {
+            let unneeded = codes.iter().filter(|&&it| !family.needs_attribute(it));
+            self.remove(&Vec::from_iter(unneeded.copied()));
+        }
+    }
+
+    /// Takes out the extended communities that are meant for the inside of one network, from a route of `family`.
+    pub fn remove_internal_communities(&mut self, family: Family) {
+        // RFC 9012 section 4.1: the community is a short form of the attribute.
+        let names_tunnels = family.needs_attribute(code::TUNNEL_ENCAPSULATION);
+        (self.extended_communities).retain(|value| match value >> 48 {
+            ENCAPSULATION if names_tunnels => true,
+            kind => !INTERNAL_COMMUNITIES.contains(&kind),
+        });
     }
 }

@@ -6,6 +6,14 @@ use std::{fmt, net::Ipv4Addr};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExtendedCommunity(pub u64);
 
+impl ExtendedCommunity {
+    /// Whether it may leave the AS with the route that brought it (RFC 4360 sections 2 and 6).
+    #[inline]
+    pub fn is_transitive(self) -> bool {
+        self.0 & 0x40 << 56 == 0
+    }
+}
+
 /// Route targets and origins (RFC 4360, RFC 5668) go by name, and all others in hexadecimal.
 impl fmt::Display for ExtendedCommunity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

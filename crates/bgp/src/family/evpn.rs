@@ -213,6 +213,11 @@ impl Codec for Evpn {
         Some(route_type(number)?.name)
     }
 
+    /// GoBGP 3.10 knows types 1 to 5.
+    fn packing_class(&self, key: &[u8]) -> u8 {
+        (self.route_type(key)).map_or(0, |number| number.saturating_sub(IP_PREFIX))
+    }
+
     fn host(&self, key: &[u8]) -> Option<([u8; 6], Option<std::net::IpAddr>)> {
         let [MAC_IP, _, _, _, _, 48, rest @ ..] = key.get(8..)? else {
             return None;

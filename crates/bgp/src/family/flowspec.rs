@@ -1,4 +1,4 @@
-//! Flow specifications (RFC 8955, RFC 8956). The key is all of the NLRI but its length.
+//! Flow specifications (RFC 8955, RFC 8956). The key is all of the NLRI but its length, with the bits after a prefix cleared.
 //!
 //! ```text
 //! | length: 1, or from 240 on 2 | route distinguisher, in a VPN | type | component | type | component ... |
@@ -7,7 +7,10 @@
 //! Every component is checked, as some routers reset their session over a bad one. In the text, `&` and `|`
 //! join a component's terms, and `/2` follows a value that is written in two bytes but needs only one.
 
-use super::{Codec, Family, Field, Flaw, Spec, parts::number};
+use super::{
+    Codec, Family, Field, Flaw, Spec,
+    parts::{self, number},
+};
 use crate::{OpaquePayload, Prefix, Reader, RouteDistinguisher, nlri::NextHop};
 
 pub(super) const IPV4: Spec = spec("ipv4-flowspec", &Flowspec::<1, 0>);
@@ -188,8 +191,20 @@ impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
             len = (len - LONG) << 8 | usize::from(reader.u8().ok_or(Flaw::Unbounded)?);
         }
         let body = reader.bytes(len).ok_or(Flaw::Unbounded)?;
-        Self::components(body).ok_or(Flaw::BadKey)?;
-        key.extend_from_slice(body);
+        let components = Self::components(body).ok_or(Flaw::BadKey)?;
+        key.extend_from_slice(&body[..RD_LEN]);
+        for (kind, bytes) in components {
+            key.push(kind);
+            match (kind, bytes.split_at_checked(AFI.into())) {
+                // RFC 8955 section 4.2.2.1: as in RFC 4271, trailing bits are irrelevant. After an
+                // offset they stay, because GoBGP 3.10 writes the whole prefix there.
+                (DESTINATION | SOURCE, Some((head @ (&[len] | &[len, 0]), pattern))) => {
+                    key.extend_from_slice(head);
+                    parts::push_masked(key, pattern, len);
+                }
+                _ => key.extend_from_slice(bytes),
+            }
+        }
         Ok(OpaquePayload::default())
     }
 
@@ -273,6 +288,10 @@ impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
         ["simple-rule", "complex-rule"]
             .get(usize::from(number).checked_sub(1)?)
             .copied()
+    }
+
+    fn packing_class(&self, key: &[u8]) -> u8 {
+        self.route_type(key).map_or(0, |number| number - 1)
     }
 
     fn is_urgent(&self, _: &[u8]) -> bool {

@@ -10,11 +10,11 @@
 //!
 //! Without the Multiple Labels capability there is one label, whatever that bit says. But speakers
 //! of RFC 3107 send stacks without the capability, and some repeat them in withdrawals. So an NLRI
-//! whose first label lacks the bit is read both ways, and [`Labelled::depth`] chooses.
+//! whose first label lacks the bit may name either of two prefixes, and only [`AmbiguousLabels`] can say which.
 
 use super::{Codec, Family, Field, Flaw, OwnAttribute, Spec, parts};
 use crate::{
-    MOST_LABELS, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
+    AmbiguousLabels, MOST_LABELS, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
     attributes::{
         aigp,
         wire::{OPTIONAL, code},
@@ -110,19 +110,22 @@ impl Labelled {
         if field.has_label_stacks && !field.is_withdrawal {
             return Some((stack, None));
         }
-        Some(
-            match [1, stack].map(|it| matches!(body[3 * it..], [0, 0..=2, ..])) {
-                // BIRD, GoBGP and ExaBGP send stacks, and leave the traffic class of each label zero.
-                _ if !self.has_rd() => match labels[1..stack].iter().all(|it| it[2] & 0x0e == 0) {
-                    true => (stack, None),
-                    false => (1, None),
-                },
-                // The wrong reading seldom puts one of the three types of route distinguisher after the labels.
+        let has_valid_rd = |depth: usize| matches!(body[3 * depth..], [0, 0..=2, ..]);
+        // Those who repeat a stack leave the traffic class of each label zero.
+        let repeats_stack = || labels[1..stack].iter().all(|it| it[2] & 0x0e == 0);
+        Some(match field.ambiguous_labels {
+            AmbiguousLabels::Single => (1, None),
+            AmbiguousLabels::Stack => (stack, None),
+            _ if self.has_rd() => match [1, stack].map(has_valid_rd) {
                 [false, true] => (stack, None),
                 [true, false] => (1, None),
                 _ => (1, Some(stack)),
             },
-        )
+            _ if !field.is_withdrawal => (1, Some(stack)),
+            _ if field.has_label_stacks && repeats_stack() => (stack, None),
+            // Such a stack would have been refused, so the label means nothing (RFC 8277 section 2.4).
+            _ => (1, None),
+        })
     }
 
     /// Appends the key of an NLRI that has so many labels, and returns those.
@@ -162,9 +165,12 @@ impl Codec for Labelled {
         if field.is_withdrawal {
             return Ok(OpaquePayload::default());
         }
-        (other.is_none() && depth <= MOST_LABELS.into())
-            .then_some(())
-            .ok_or(Flaw::BadPayload)?;
+        if other.is_some() {
+            return Err(Flaw::AmbiguousLabels);
+        }
+        if depth > MOST_LABELS.into() {
+            return Err(Flaw::BadPayload);
+        }
         // Without the bit, a router that follows RFC 3107 would read on for more labels.
         let (all_but_last, last) = labels.split_at(labels.len() - 1);
         OpaquePayload::of_parts(&[all_but_last, &[last[0] | 1]]).ok_or(Flaw::BadPayload)
@@ -183,8 +189,9 @@ impl Codec for Labelled {
             self.split((bits, body), other, key)?;
             return Some(OpaquePayload::default());
         }
-        // It may repeat an announcement that was read as a stack.
-        let (announced, _) = self.depth(bits, body, field.as_announcement())?;
+        // It may repeat an announcement that was read as a stack, here or before a hand-over.
+        let (announced, other) = self.depth(bits, body, field.as_announcement())?;
+        let announced = other.unwrap_or(announced);
         (announced != depth).then_some(())?;
         OpaquePayload::new(self.split((bits, body), announced, key)?)
     }

@@ -88,6 +88,14 @@ impl Codec for LinkState {
         TYPES.get(usize::from(number).checked_sub(1)?).copied()
     }
 
+    fn packing_class(&self, key: &[u8]) -> u8 {
+        match self.route_type(key) {
+            Some(1..=4) => 0,
+            Some(later @ 5..) => later,
+            _ => u8::MAX,
+        }
+    }
+
     /// It is not transitive, but holds all that the route has to say.
     fn own_attribute(&self) -> Option<OwnAttribute> {
         Some(OwnAttribute {

@@ -5,8 +5,8 @@
 //! its functions may panic on any bytes.
 
 use crate::{
-    Dialect, Family, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict, attributes::wire,
-    nlri::NextHop,
+    AmbiguousLabels, Dialect, Family, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
+    attributes::wire, nlri::NextHop,
 };
 
 /// One family.
@@ -28,6 +28,7 @@ pub(crate) struct Field<'a> {
     pub(crate) has_label_stacks: bool,
     /// See [`Dialect::has_block_in_key`].
     pub(crate) has_block_in_key: bool,
+    pub(crate) ambiguous_labels: AmbiguousLabels,
     /// Those of its UPDATE, as they came.
     attributes: &'a [u8],
 }
@@ -39,6 +40,7 @@ impl<'a> Field<'a> {
             is_withdrawal: code == wire::code::MP_UNREACH,
             has_label_stacks: dialect.most_labels[family] > 1,
             has_block_in_key: dialect.has_block_in_key,
+            ambiguous_labels: dialect.ambiguous_labels,
             attributes,
         }
     }
@@ -100,6 +102,8 @@ pub(crate) enum Flaw {
     BadKey,
     /// Its key has been read, and that route is treated as withdrawn.
     BadPayload,
+    /// It has two readings. The key of the first has been read, and both are treated as withdrawn.
+    AmbiguousLabels,
 }
 
 /// The NLRI of one family. An empty payload stands for that of a withdrawal.
@@ -166,6 +170,12 @@ pub(crate) trait Codec: Sync {
     /// The name of a route type. They are numbered from one, without gaps.
     fn route_type_name(&self, _number: u8) -> Option<&'static str> {
         None
+    }
+
+    /// Routes share an UPDATE only if this is equal. Some routers drop a whole UPDATE over one route
+    /// that they cannot read, so each kind that came after the family's first RFCs has a class above zero.
+    fn packing_class(&self, _key: &[u8]) -> u8 {
+        0
     }
 
     /// The MAC address that a key announces, and any IP address with it.

@@ -102,6 +102,11 @@ impl Codec for Vpls {
         true
     }
 
+    /// Auto-discovery (RFC 6074) came after label blocks.
+    fn packing_class(&self, key: &[u8]) -> u8 {
+        (key.get(8) == Some(&DISCOVERY)).into()
+    }
+
     fn fields(&self, _: &[u8], payload: &[u8]) -> Option<String> {
         let (block, tlvs) = payload.split_at_checked(NO_BLOCK.len())?;
         let mut text = format!("size={}", parts::number(&block[..2]));

@@ -83,6 +83,11 @@ impl Format for Opaque {
     }
 
     #[inline]
+    fn packing_class(key: &OpaqueKey) -> u8 {
+        key.codec().packing_class(key.bytes())
+    }
+
+    #[inline]
     fn in_withdrawal(key: &OpaqueKey, payload: OpaquePayload) -> OpaquePayload {
         key.codec().in_withdrawal(payload.bytes())
     }

@@ -2,7 +2,7 @@
 
 use super::{Format, Key, Nlri, Opaque, Payload, Route};
 use crate::{
-    Dialect, Family, OpaquePayload, Prefix, Reader,
+    Dialect, Family, OpaqueKey, OpaquePayload, Prefix, Reader,
     family::{Field, Flaw},
     with_format,
 };
@@ -128,6 +128,7 @@ pub struct RouteBuffer {
     bytes: Vec<u8>,
     /// Some of its prefixes are not [unicast](Prefix::is_unicast).
     has_non_unicast: bool,
+    first_with_spare_bits: Option<OpaqueKey>,
     /// Where a codec builds each key.
     key: Vec<u8>,
 }
@@ -144,14 +145,18 @@ impl RouteBuffer {
             form: routes.first().map(|it| (F::family(&it.key), true)),
             count: routes.len(),
             bytes,
-            has_non_unicast: false,
-            key: Vec::new(),
+            ..RouteBuffer::default()
         }
     }
 
     #[inline]
     pub(crate) fn clear(&mut self) {
         (self.form, self.has_non_unicast) = (None, false);
+        self.first_with_spare_bits = None;
+    }
+
+    pub(crate) fn first_with_spare_bits(&self) -> Option<&OpaqueKey> {
+        self.first_with_spare_bits.as_ref()
     }
 
     /// Takes a field of NLRI from a peer. `None` if the end of one cannot be found. Any other flaw is
@@ -173,8 +178,14 @@ impl RouteBuffer {
             let path_id = if has_path_ids { reader.u32()? } else { 0 };
             key.clear();
             let (form, start) = ((family, has_path_ids), reader.rest());
-            match codec.read(&mut reader, place, &mut key) {
+            let read = codec.read(&mut reader, place, &mut key);
+            let nlri = &start[..start.len() - reader.rest().len()];
+            match read {
                 Ok(payload) if !place.is_withdrawal => {
+                    if family.is_flowspec() && !nlri.ends_with(&key) {
+                        let first = self.first_with_spare_bits.take();
+                        self.first_with_spare_bits = first.or_else(|| OpaqueKey::new(family, &key));
+                    }
                     self.push(form, path_id, &key, payload);
                     continue;
                 }
@@ -186,10 +197,9 @@ impl RouteBuffer {
                 Err(flaw) => flawed(flaw, path_id, &key),
             }
             key.clear();
-            let nlri = &start[..start.len() - reader.rest().len()];
             match codec.read_otherwise(nlri, place, &mut key) {
                 Some(condition) if place.is_withdrawal => self.push(form, path_id, &key, condition),
-                Some(_) => flawed(Flaw::BadPayload, path_id, &key),
+                Some(_) => flawed(Flaw::AmbiguousLabels, path_id, &key),
                 None => {}
             }
         }

@@ -127,6 +127,7 @@ fn common_dialect(we: &Capabilities, they: &Capabilities, external: bool) -> Dia
         // No OPEN says these.
         is_over_ipv6: false,
         has_block_in_key: false,
+        ambiguous_labels: crate::AmbiguousLabels::Refuse,
     }
 }
 

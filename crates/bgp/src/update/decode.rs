@@ -202,7 +202,7 @@ impl<'a> Pass<'a> {
             }
             return Ok(());
         };
-        rule.check(raw, self.dialect)?;
+        (rule.check(raw, self.dialect)).map_err(|fault| self.excuse_if_leaked(fault))?;
         let unreadable = fault(Problem::Value, Verdict::Reset);
         match raw.code {
             code::NEXT_HOP => self.next_hop = Reader::new(raw.value).array::<4>().map(IpAddr::from),
@@ -221,15 +221,34 @@ impl<'a> Pass<'a> {
     /// The rule that the family of all the message's announcements has for an attribute, if it has one.
     #[inline]
     fn own_rule(&self, code: u8) -> Option<OwnAttribute> {
-        (OwnAttribute::CODES.contains(&code) && self.update.classic.routes.routes().is_none())
-            .then_some(())?;
+        OwnAttribute::CODES.contains(&code).then_some(())?;
+        // RFC 7311 section 3.3: AIGP is off between ASes.
+        (self.only_family()?.spec().codec?.own_attribute())
+            .filter(|own| own.code == code && !(code == code::AIGP && self.dialect.external))
+    }
+
+    /// The family of MP_REACH_NLRI, unless the message also has routes in its NLRI field.
+    fn only_family(&self) -> Option<Family> {
+        (self.update.classic.routes.routes().is_none()).then_some(())?;
         // Some speakers repeat the attributes of a route when they withdraw it.
         let find = |code| wire::each(self.attributes).find(|raw| raw.code == code);
         let mut reader = Reader::new(find(code::MP_REACH).or(find(code::MP_UNREACH))?.value);
-        let family = self.agreed(reader.u16()?, reader.u8()?)?;
-        // RFC 7311 section 3.3: AIGP is off between ASes.
-        (family.spec().codec?.own_attribute())
-            .filter(|own| own.code == code && !(code == code::AIGP && self.dialect.external))
+        self.agreed(reader.u16()?, reader.u8()?)
+    }
+
+    /// An attribute that has leaked from another network would have been dropped at our border anyway
+    /// (RFC 9012 section 11), and must not cost the route. Nor must one that comes with no route.
+    #[cold]
+    fn excuse_if_leaked(&self, mut fault: Fault) -> Fault {
+        let announces = wire::each(self.attributes).any(|raw| raw.code == code::MP_REACH);
+        let is_needed = |family: Family| announces && family.needs_attribute(fault.attribute);
+        if self.dialect.external
+            && crate::INTERNAL_ATTRIBUTES.contains(&fault.attribute)
+            && !self.only_family().is_some_and(is_needed)
+        {
+            fault.verdict = Verdict::Discard;
+        }
+        fault
     }
 
     fn agreed(&self, afi: u16, safi: u8) -> Option<Family> {
@@ -256,7 +275,7 @@ impl<'a> Pass<'a> {
         let form = (family, self.dialect.add_path_in.contains(family));
         let flawed = |flaw, path_id, key: &[u8]| {
             note_flaw(faults, code::MP_REACH, family, flaw);
-            if flaw == Flaw::BadPayload {
+            if matches!(flaw, Flaw::BadPayload | Flaw::AmbiguousLabels) {
                 invalid.push(form, path_id, key, OpaquePayload::default());
             }
         };
@@ -362,6 +381,7 @@ fn note_flaw(faults: &mut Vec<Fault>, attribute: u8, family: Family, flaw: Flaw)
     let (problem, verdict) = match flaw {
         Flaw::UnknownType => (Problem::RouteType(family), Verdict::Discard),
         Flaw::BadPayload => (Problem::Route(family), Verdict::Withdraw),
+        Flaw::AmbiguousLabels => (Problem::AmbiguousLabels(family), Verdict::Withdraw),
         Flaw::BadKey | Flaw::Unbounded => (Problem::Route(family), Verdict::Discard),
     };
     let fault = Fault {

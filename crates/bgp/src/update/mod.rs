@@ -10,6 +10,7 @@ mod encode;
 mod nested;
 mod peek;
 mod rules;
+mod size;
 mod two_byte;
 
 use std::fmt;
@@ -19,7 +20,8 @@ pub use self::decode::is_host;
 pub use self::encode::{Unsendable, end_of_rib};
 pub(crate) use self::nested::{is_pmsi_tunnel, is_sr_policy};
 pub use self::peek::first_key;
-use crate::{Family, Prefix, RouteBuffer, WireRoutes};
+pub use self::size::UpdateSizer;
+use crate::{Family, OpaqueKey, Prefix, RouteBuffer, WireRoutes};
 
 /// A decoded UPDATE. Apply its withdrawals first: a prefix that it both withdraws and announces
 /// is announced (RFC 4271 section 4.3).
@@ -81,6 +83,11 @@ impl Update {
     #[inline]
     pub fn received(&self) -> impl Iterator<Item = (&[u8], WireRoutes<'_>)> {
         (self.sets()).filter_map(|it| Some((&it.attrs[..], it.routes.routes()?)))
+    }
+
+    /// The first announced route whose key differs from the received bytes, as spare bits were cleared.
+    pub fn first_with_spare_bits(&self) -> Option<&OpaqueKey> {
+        self.multiprotocol.routes.first_with_spare_bits()
     }
 
     #[inline]
@@ -146,6 +153,9 @@ pub enum Problem {
     /// A route in it makes no sense. Only that route is discarded, or treated as withdrawn.
     #[error("has an invalid route in {0}")]
     Route(Family),
+    /// A route in it could be either of two prefixes. Both are treated as withdrawn.
+    #[error("has a route in {0} that reads both as one label and as a stack")]
+    AmbiguousLabels(Family),
 }
 
 /// One thing that was wrong with an UPDATE, and what was done about it.
@@ -172,6 +182,9 @@ impl fmt::Display for Fault {
         }
         let is_of_one_route = matches!(self.problem, Problem::RouteType(_) | Problem::Route(_));
         let outcome = match self.verdict {
+            _ if matches!(self.problem, Problem::AmbiguousLabels(_)) => {
+                "both readings are treated as withdrawn; set `ambiguous_labels` in the peer's group to say which is meant"
+            }
             Verdict::Discard if is_of_one_route => "that route is discarded",
             Verdict::Withdraw if is_of_one_route => "that route is treated as withdrawn",
             Verdict::Discard if self.problem == Problem::Part => "that part is discarded",

@@ -116,10 +116,7 @@ impl Rule {
         } else {
             return Ok(());
         };
-        // One that has leaked from another network would have been dropped at our border anyway
-        // (RFC 9012 section 11), and must not cost the route.
-        let has_leaked = dialect.external && crate::INTERNAL_ATTRIBUTES.contains(&raw.code);
-        Err(fault(problem, if has_leaked { Discard } else { verdict }))
+        Err(fault(problem, verdict))
     }
 
     /// What is passed on of a value, if this is an attribute of which parts may have to be left out.

@@ -27,6 +27,7 @@ const INTERNAL: Dialect = Dialect {
     takes_stale: false,
     is_over_ipv6: false,
     has_block_in_key: false,
+    ambiguous_labels: AmbiguousLabels::Refuse,
     external: false,
 };
 const TWO_BYTE: Dialect = Dialect {

@@ -129,7 +129,7 @@ fn samples() -> Vec<(Family, String, &'static str, &'static [u32])> {
         (Ipv4Flowspec, "09 0120c0000201 0c8005".into(), "ipv4-flowspec:dst=192.0.2.1/32,fragment=0x05", &[]),
         (Ipv6Flowspec, "12 01200020010db8 026840123456789a 038106".into(), "ipv6-flowspec:dst=2001:db8::/32,src=::1234:5678:9a00:0/104@64,proto=6", &[]),
         (Ipv4Flowspec, "09 05910050 09 0102 c210".into(), "ipv4-flowspec:dport=80/2,tcp-flags=all:0x02&!0x10", &[]),
-        (Ipv4Flowspec, "03 01 07c1".into(), "ipv4-flowspec:0x0107c1", &[]),
+        (Ipv4Flowspec, "03 03 8906".into(), "ipv4-flowspec:0x038906", &[]),
         (Vpnv4Flowspec, format!("0b {RD} 01080a"), "vpnv4-flowspec:rd=65000:1,dst=10.0.0.0/8", &[]),
         (Vpnv6Flowspec, format!("0b {RD} 0d8107"), "vpnv6-flowspec:rd=65000:1,flow-label=7", &[]),
         (LinkState, "0001 0015 02 0000000000000000 0100 0008 02000004 0000fde8".into(), "bgp-ls:node,0x02000000000000000001000008020000040000fde8", &[]),
@@ -465,4 +465,142 @@ proptest! {
             assert_eq!(said(&passed_on(&heard)).unwrap().announced, heard.announced);
         }
     }
+}
+
+/// The route types in each UPDATE of `sent`.
+fn types_by_update(mut sent: &[u8]) -> Vec<Vec<u8>> {
+    let mut all = Vec::new();
+    while let Some(len) = message_len(sent, MAX_MESSAGE).unwrap() {
+        let heard = said(sent.split_off(..len).unwrap()).unwrap();
+        let routes = heard.announced.iter().chain(&heard.withdrawn);
+        all.push(Vec::from_iter(
+            routes.flat_map(|it| Opaque::route_type(&it.key)),
+        ));
+    }
+    all
+}
+
+#[test]
+fn bug_1854_evpn_types_after_5_share_an_update_only_with_their_own_kind() {
+    let evpn = samples().into_iter().rev().filter(|it| it.0 == Evpn);
+    let nlri = String::from_iter(evpn.map(|it| it.1));
+    let heard = said(&reach(Evpn, &nlri)).unwrap();
+    let due = [
+        vec![5, 5, 5, 5, 5, 4, 3, 2, 2, 2, 1],
+        vec![6],
+        vec![7],
+        vec![8],
+    ];
+    assert_eq!(types_by_update(&passed_on(&heard)), due);
+    let mut withdrawals = Vec::new();
+    Route::withdraw(&mut withdrawals, &heard.announced, &PE);
+    assert_eq!(types_by_update(&withdrawals), due);
+}
+
+#[test]
+fn bug_917_a_rule_loses_the_bits_after_a_prefix_but_not_after_an_offset() {
+    for (family, received, sent) in [
+        (
+            Ipv4Flowspec,
+            "0a 01170a0101 02170a0201",
+            "0a 01170a0100 02170a0200",
+        ),
+        (
+            Vpnv6Flowspec,
+            &format!("0c {RD} 01 0700 21"),
+            &*format!("0c {RD} 01 0700 20"),
+        ),
+        // Bug 1194: GoBGP's 2001:db8:0:1f::/64 at offset 4.
+        (
+            Ipv6Flowspec,
+            "0b 01 4004 20010db80000001f",
+            "0b 01 4004 20010db80000001f",
+        ),
+    ] {
+        let message = reach(family, received);
+        let heard = said(&message).unwrap();
+        assert_eq!(passed_on(&heard), reach(family, sent));
+        for spelling in [received, sent] {
+            assert_eq!(
+                said(&unreach(family, spelling)).unwrap().withdrawn,
+                heard.announced
+            );
+        }
+        let mut decoder = Decoder::default();
+        let Ok(Message::Update(update)) = decoder.decode(&message, &PE) else {
+            panic!("not an UPDATE");
+        };
+        let changed = (received != sent).then_some(&heard.announced[0].key);
+        assert_eq!(update.first_with_spare_bits(), changed);
+    }
+}
+
+#[test]
+fn bug_1850_a_malformed_tunnel_from_ebgp_costs_only_a_route_that_needs_it() {
+    let outside = Dialect {
+        external: true,
+        ..PE
+    };
+    for (family, nlri, verdict) in [
+        (Vpnv4, format!("58 000641 {RD}"), Verdict::Withdraw),
+        (Ipv4Labelled, "18 000641".into(), Verdict::Discard),
+    ] {
+        let (message, mut decoder) = (
+            reach_with(family, &nlri, "c01703 000800"),
+            Decoder::default(),
+        );
+        let Ok(Message::Update(update)) = decoder.decode(&message, &outside) else {
+            panic!("not an UPDATE");
+        };
+        assert_eq!(
+            Vec::from_iter(update.faults.iter().map(|it| it.verdict)),
+            [verdict]
+        );
+    }
+}
+
+#[test]
+fn bug_1880_the_size_of_updates_is_never_underestimated_on_either_side_of_4096_bytes() {
+    fn check<F: Format>(routes: &[Route<F>]) {
+        let family = F::family(&routes[0].key);
+        for add_path_out in [Families::NONE, Families::ALL] {
+            let dialect = Dialect {
+                max_message: MAX_EXTENDED_MESSAGE,
+                add_path_out,
+                ..PE
+            };
+            for padding in [0, 1000].into_iter().chain(3990..4080).chain([5000]) {
+                let mut attrs = Attributes::new([192, 0, 2, 1].into());
+                let value = vec![0; padding.into()];
+                attrs.others = [&[0xd0, 99][..], &u16::to_be_bytes(padding), &value].concat();
+                let (attrs, mut sent) = (attrs.to_bytes(), Vec::new());
+                Route::announce(&mut sent, &attrs, routes, &dialect).unwrap();
+                let mut sizer = UpdateSizer::of::<F>(family, Some(&attrs), &dialect);
+                let counted: usize = routes.iter().map(|it| sizer.add(it, &dialect).0).sum();
+                assert!(
+                    counted >= sent.len(),
+                    "{family}, {padding}: {counted} for {}",
+                    sent.len()
+                );
+                let is_plain = family == Vpnv4 && !(3990..4080).contains(&padding);
+                assert!(
+                    !is_plain || counted < sent.len() + 8,
+                    "{padding}: {counted}"
+                );
+            }
+        }
+    }
+    fn routes<F: Format>(text: impl Fn(u8) -> String) -> Vec<Route<F>> {
+        let key = |n| text(n).parse::<Key>().unwrap().of::<F>().unwrap();
+        Vec::from_iter((0..200).map(|n| Route::named(key(n), 0)))
+    }
+    check::<stratus_bgp::Ipv4>(&routes(|n| format!("10.0.{n}.0/24")));
+    check::<Opaque>(&routes(|n| format!("1:1:10.0.{n}.0/24")));
+    check::<Opaque>(&routes(|n| {
+        format!("ipv4-sr-policy:distinguisher={n},color=1,endpoint=192.0.2.1")
+    }));
+    check::<Opaque>(&routes(|n| {
+        let kind = ["multicast", "smet"][usize::from(n % 2)];
+        format!("evpn:{kind},rd=1:1,tag={n},originator=192.0.2.1")
+    }));
 }

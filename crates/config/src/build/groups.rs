@@ -136,6 +136,7 @@ fn group(
         default_routes: default_route::of(written, &of_default, parts.router)?,
         accept_own: written.accept_own.as_deref() == Some(&true),
         vpls_block_in_key: written.vpls_block_in_key,
+        ambiguous_labels: written.ambiguous_labels,
         withheld: crate::policy::withheld(written),
         // We forward nothing, so not even eBGP peers get our address (RFC 7947 section 2.2.1).
         next_hop: written.next_hop.unwrap_or(NextHop::Keep),

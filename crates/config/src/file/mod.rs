@@ -320,7 +320,7 @@ pub(crate) struct AttributeFilter {
     pub(crate) withdraw: Vec<At<u8>>,
     /// So is a route with any attribute whose value is longer than this.
     pub(crate) max_bytes: Option<u16>,
-    /// These may come in from eBGP, although they are meant for the inside of one network.
+    /// These may cross eBGP in every family, although they are meant for the inside of one network.
     #[serde(default)]
     pub(crate) allow: Vec<u8>,
 }
@@ -364,6 +364,11 @@ pub(crate) struct Group {
     /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
     #[serde(default)]
     pub(crate) vpls_block_in_key: bool,
+    /// How to read labels that fit both one label and a stack, from a peer without the Multiple Labels capability.
+    /// Default: "refuse". BIRD, GoBGP and ExaBGP mean "stack".
+    #[serde(default)]
+    #[schemars(with = "String", extend("enum" = ["refuse", "single", "stack"]))]
+    pub(crate) ambiguous_labels: bgp::AmbiguousLabels,
     /// What goes in CLUSTER_LIST of the routes from these peers. Default: the router's.
     pub(crate) cluster_id: Option<At<Ipv4Addr>>,
     /// What becomes of private AS numbers in the paths that eBGP peers are sent. Default: "keep".

@@ -69,6 +69,10 @@ fn extended(community: u64) -> Parts {
     [header, (value >> bits) as u32, local as u32]
 }
 
+fn from_extended([header, global, local]: Parts) -> u64 {
+    u64::from(header) << 48 | u64::from(global) << local_bits(header) | u64::from(local)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub(crate) struct Community(Kind, Parts);
 
@@ -103,16 +107,19 @@ impl Community {
         }
     }
 
+    /// Its value, if it is a non-transitive extended community.
+    #[inline]
+    pub(super) fn non_transitive(self) -> Option<u64> {
+        let value = (self.0 == Kind::Extended).then(|| from_extended(self.1));
+        value.filter(|&it| !bgp::ExtendedCommunity(it).is_transitive())
+    }
+
     fn append_to(self, attrs: &mut Attributes) {
-        let Community(kind, parts @ [header, global, local]) = self;
+        let Community(kind, parts @ [_, global, local]) = self;
         match kind {
             Kind::Standard => attrs.communities.push(global << 16 | local),
             Kind::Large => attrs.large_communities.push(parts),
-            Kind::Extended => attrs.extended_communities.push(
-                u64::from(header) << 48
-                    | u64::from(global) << local_bits(header)
-                    | u64::from(local),
-            ),
+            Kind::Extended => attrs.extended_communities.push(from_extended(parts)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use bgp::Attributes;
+use bgp::{Attributes, Family};
 use serde::Serialize;
 
 use super::term::first_as;
@@ -18,6 +18,8 @@ pub(crate) struct Filter {
     enforce_first_as: bool,
     withdraw: Vec<u8>,
     discard: Vec<u8>,
+    /// These are discarded too, unless the route's family needs them.
+    internal: Vec<u8>,
     discard_internal_communities: bool,
     max_bytes: Option<u16>,
 }
@@ -45,25 +47,27 @@ impl Filter {
         let from_route_server =
             group.local_role.as_deref() == Some(&bgp::Relation::RouteServerClient);
         let by_default = external && !from_route_server;
-        let mut discard = strictness.removable(&written.discard)?;
-        if external {
-            let internal = bgp::INTERNAL_ATTRIBUTES.into_iter();
-            discard.extend(internal.filter(|code| !written.allow.contains(code)));
-        }
+        let discard = strictness.removable(&written.discard)?;
+        let is_stopped = |code: &u8| external && !written.allow.contains(code);
         Ok(Filter {
             enforce_first_as: *group.enforce_first_as.as_deref().unwrap_or(&by_default),
             withdraw: strictness.matchable(&written.withdraw)?,
             allowas_in: *group.allowas_in.as_deref().unwrap_or(&0),
             cluster_id: group.cluster_id.as_deref().copied(),
             discard,
-            discard_internal_communities: external
-                && !written.allow.contains(&EXTENDED_COMMUNITIES),
+            internal: Vec::from_iter(bgp::INTERNAL_ATTRIBUTES.into_iter().filter(is_stopped)),
+            discard_internal_communities: is_stopped(&EXTENDED_COMMUNITIES),
             max_bytes: written.max_bytes,
         })
     }
 
     /// Judges and edits a route from a peer in `peer_asn`. What is discarded has no size.
-    pub(super) fn run(&self, peer_asn: u32, attrs: &mut Attributes) -> Result<(), Filtered> {
+    pub(super) fn run(
+        &self,
+        family: Family,
+        peer_asn: u32,
+        attrs: &mut Attributes,
+    ) -> Result<(), Filtered> {
         if self.enforce_first_as && first_as(&attrs.as_path) != Some(peer_asn) {
             return Err(Filtered::FirstAs);
         }
@@ -74,8 +78,9 @@ impl Filter {
             return Err(Filtered::Attribute(code));
         }
         attrs.remove(&self.discard);
+        attrs.remove_unless_needed(&self.internal, family);
         if self.discard_internal_communities {
-            attrs.remove_internal_communities();
+            attrs.remove_internal_communities(family);
         }
         let mut lengths = attrs.lengths().chain(attrs.dropped());
         let too_long = (self.max_bytes).and_then(|most| lengths.find(|it| it.1 > most.into()));
@@ -153,7 +158,8 @@ impl Strictness {
     }
 }
 
-/// Tunnel Encapsulation (RFC 9012 section 11) and Prefix-SID (RFC 8669 section 8) do not leave the AS by default.
+/// Tunnel Encapsulation (RFC 9012 section 11) and Prefix-SID (RFC 8669 section 8) do not leave the AS by default,
+/// except in the families that need them.
 pub(crate) fn withheld(group: &file::Group) -> Vec<u8> {
     let is_withheld =
         |code: &u8| group.role == Role::Ebgp && !group.attributes.allow.contains(code);

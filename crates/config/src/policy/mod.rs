@@ -49,12 +49,14 @@ pub use term::{DEFAULT_LOCAL_PREF, Destination};
 pub(crate) use variables::Vars;
 
 /// The attributes that some term has set, even if only to what they were.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct HasSet {
     /// The next hop.
     pub next_hop: bool,
     /// MULTI_EXIT_DISC.
     pub med: bool,
+    /// The non-transitive extended communities, in no order.
+    pub non_transitive: Vec<u64>,
 }
 
 /// A compiled policy, or a chain of them as one list of terms.
@@ -124,8 +126,13 @@ impl Policy {
 
     /// Runs the group's checks of attributes on a route from a peer in `peer_asn`. On import this
     /// comes before [`Policy::run`].
-    pub fn filter(&self, peer_asn: u32, attrs: &mut Attributes) -> Result<(), Filtered> {
-        self.filter.run(peer_asn, attrs)
+    pub fn filter(
+        &self,
+        family: Family,
+        peer_asn: u32,
+        attrs: &mut Attributes,
+    ) -> Result<(), Filtered> {
+        self.filter.run(family, peer_asn, attrs)
     }
 
     /// How often an AS path may have our own AS. Only a group's import policy allows any.

@@ -391,10 +391,13 @@ impl Edit {
             Edit::NextHop(_) => {}
             Edit::Prepend(times) => (0..*times).for_each(|_| attrs.as_path.prepend(own_asn)),
             Edit::RemoveCommunities(it) => it.set.remove_from(attrs),
-            Edit::AddCommunities(many) if many.len() > FEW_COMMUNITIES => {
-                Community::add_all_to(many, attrs);
+            Edit::AddCommunities(all) => {
+                match all.len() > FEW_COMMUNITIES {
+                    true => Community::add_all_to(all, attrs),
+                    false => all.iter().for_each(|it| it.add_to(attrs)),
+                }
+                (has_set.non_transitive).extend(all.iter().filter_map(|it| it.non_transitive()));
             }
-            Edit::AddCommunities(few) => few.iter().for_each(|it| it.add_to(attrs)),
             Edit::RemoveAttributes(codes) => attrs.remove(codes),
         }
     }

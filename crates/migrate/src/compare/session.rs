@@ -143,7 +143,11 @@ impl Session {
                         )
                     };
                     let agreed = agreed.map_err(refusal)?;
-                    self.dialect = Some(agreed.dialect);
+                    self.dialect = Some(Dialect {
+                        // The reflectors that we import from all set the bottom-of-stack bit.
+                        ambiguous_labels: bgp::AmbiguousLabels::Stack,
+                        ..agreed.dialect
+                    });
                     self.table.families = agreed.dialect.families;
                     self.stream.write_all(KEEPALIVE)?;
                     if agreed.hold_time > 0 {

@@ -63,8 +63,9 @@ pub(crate) fn write(agreement: &Agreement) -> handover::Agreement {
         takes_stale,
         external,
         is_over_ipv6,
-        // The configuration says it.
+        // The configuration says these.
         has_block_in_key: _,
+        ambiguous_labels: _,
     } = dialect;
     handover::Agreement {
         peer_asn,
@@ -138,6 +139,7 @@ pub(crate) fn read(it: Option<&handover::Agreement>) -> Result<Agreement> {
         external: it.is_external,
         is_over_ipv6: it.extended_next_hop.contains(&MEMBERSHIPS_OVER_IPV6),
         has_block_in_key: false,
+        ambiguous_labels: bgp::AmbiguousLabels::Refuse,
     };
     Ok(Agreement {
         dialect,

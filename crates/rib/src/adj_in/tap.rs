@@ -1,6 +1,6 @@
 //! An Adj-RIB-In as UPDATEs, for the cluster that is to take its session over.
 
-use bgp::{Attributes, Dialect, Family, Route, Update, with_format};
+use bgp::{Attributes, Dialect, Family, Route, Update, UpdateSizer, with_format};
 use handover::{Result, Run, refused};
 
 use super::{AdjIn, RefreshEpoch};
@@ -20,6 +20,7 @@ struct Alike {
     family: Family,
     dated: Option<(Vec<u8>, RefreshEpoch)>,
     routes: RouteList,
+    sizer: UpdateSizer,
 }
 
 impl Tap {
@@ -77,18 +78,21 @@ impl Tap {
                 it.family == route.family && it.dated.as_ref().map(|it| (&it.0[..], it.1)) == dated
             };
             if !all.last().is_some_and(fits) {
-                bytes += dated.map_or(0, |it| it.0.len());
+                let attrs = dated.map(|it| Attributes::split_dropped(it.0).0);
                 all.push(Alike {
                     family: route.family,
                     dated: dated.map(|(attrs, epoch)| (attrs.to_vec(), epoch)),
                     routes: RouteList::default(),
+                    sizer: with_format!(route.family, F => UpdateSizer::of::<F>(route.family, attrs, &dialect)),
                 });
             }
-            all.last_mut()
-                .expect("one was just added")
-                .routes
-                .push(route);
-            bytes += ROUTE_BYTES + route.nlri.len();
+            let alike = all.last_mut().expect("one was just added");
+            alike.routes.push(route);
+            let (added, _) = with_format!(route.family, F => {
+                let route = route.parse::<F>().expect("only parsed routes are listed");
+                alike.sizer.add(&route, &dialect)
+            });
+            bytes += ROUTE_BYTES + added;
         }
         for alike in all {
             out.push(alike.encode(&dialect)?);
@@ -155,4 +159,20 @@ fn import_policy_still_sees_what_was_discarded_from_a_route() {
         Attributes::join_dropped(copy.announced().next().unwrap().0, &runs[0].discarded),
         received
     );
+}
+
+#[test]
+fn bug_1880_routes_that_each_fill_an_update_are_read_a_few_at_a_time() {
+    let mut attrs = Attributes::new([10, 0, 0, 1].into());
+    attrs.others = [&[0xd0, 200][..], &4050_u16.to_be_bytes(), &[0; 4050]].concat();
+    let prefix = |n: u32| bgp::Prefix::from(std::net::IpAddr::from((10 << 24 | n).to_be_bytes()));
+    let route =
+        |n| Route::<bgp::Ipv4>::named(bgp::Key::from(prefix(n)).of::<bgp::Ipv4>().unwrap(), 0);
+    let (all, mut routes) = (Vec::from_iter((0..5000).map(route)), AdjIn::default());
+    let all = bgp::RouteBuffer::of(&all);
+    routes.announce(&attrs.to_bytes(), all.routes().unwrap(), |_, _| {});
+    let mut runs = Vec::new();
+    (Tap::default().read((&routes, &Dialect::default()), 64 << 10, &mut runs)).unwrap();
+    let written: usize = runs.iter().map(|it| it.updates.len()).sum();
+    assert!((32 << 10..96 << 10).contains(&written), "{written}");
 }

@@ -1,6 +1,6 @@
 //! A withdrawal finds the route that its announcement made, and no other.
 
-use bgp::{ByFamily, Decoder, Dialect, Families, Family, Message, Opaque};
+use bgp::{AmbiguousLabels, ByFamily, Decoder, Dialect, Families, Family, Message, Opaque};
 use ids::ShardId;
 
 use super::AdjIn;
@@ -91,44 +91,60 @@ fn bug_911_a_vpn_route_that_can_be_read_both_ways_withdraws_both() {
     comes_and_goes(Family::Vpnv6, 6, &stack, route);
 }
 
+/// Each NLRI, with its route if it has one label, and if it has two.
+const AMBIGUOUS: [(Family, &str, [&str; 2]); 6] = {
+    use Family::{Ipv4Labelled as V4, Ipv6Labelled as V6};
+    [
+        (V4, "30 000640 0b0103", ["11.1.3.0/24", "0.0.0.0/0"]),
+        (V4, "38 000640 0a000101", ["10.0.1.1/32", "1.0.0.0/8"]),
+        (V4, "30 000640 03e811", ["3.232.17.0/24", "0.0.0.0/0"]),
+        (V4, "38 000000 000c81 0a", ["0.12.129.10/32", "10.0.0.0/8"]),
+        (V6, "38 000640 20010db8", ["2001:db8::/32", "b800::/8"]),
+        (
+            V6,
+            "50 000640 30d401 0064ff9b",
+            ["30d4:100:64ff:9b00::/56", "64:ff9b::/32"],
+        ),
+    ]
+};
+
 #[test]
-fn bug_912_one_label_needs_no_bottom_of_stack_bit_if_a_second_would_have_a_traffic_class() {
-    use Family::{Ipv4Labelled, Ipv6Labelled};
-    comes_and_goes(
-        Ipv4Labelled,
-        0,
-        "30 000640 0b0103",
-        "ipv4-labelled:11.1.3.0/24",
-    );
-    comes_and_goes(
-        Ipv6Labelled,
-        0,
-        "38 000640 20010db8",
-        "ipv6-labelled:2001:db8::/32",
-    );
+fn bug_912_labels_that_read_both_ways_make_no_route_and_leave_no_older_one() {
+    for (family, nlri, _) in AMBIGUOUS {
+        let mut session = Session::new(family, 0);
+        for meaning in [AmbiguousLabels::Single, AmbiguousLabels::Stack] {
+            session.dialect.ambiguous_labels = meaning;
+            session.announce(nlri);
+        }
+        session.dialect.ambiguous_labels = AmbiguousLabels::Refuse;
+        assert_eq!(session.announce(nlri), [""; 0]);
+    }
 }
 
 #[test]
-fn bug_1192_a_stack_needs_no_capability() {
-    use Family::{Ipv4Labelled, Ipv6Labelled};
-    comes_and_goes(
-        Ipv4Labelled,
-        0,
-        "30 000640 03e811",
-        "ipv4-labelled:0.0.0.0/0",
-    );
-    comes_and_goes(
-        Ipv4Labelled,
-        0,
-        "38 000000 000c81 0a",
-        "ipv4-labelled:10.0.0.0/8",
-    );
-    comes_and_goes(
-        Ipv6Labelled,
-        0,
-        "50 000640 30d401 0064ff9b",
-        "ipv6-labelled:64:ff9b::/32",
-    );
+fn bug_1192_the_groups_key_says_which_is_meant() {
+    for (family, nlri, routes) in AMBIGUOUS {
+        for (meaning, route) in [AmbiguousLabels::Single, AmbiguousLabels::Stack]
+            .into_iter()
+            .zip(routes)
+        {
+            // After a hand-over, a session without the key may hold the route too.
+            for later in [meaning, AmbiguousLabels::Refuse] {
+                let mut session = Session::new(family, 0);
+                session.dialect.ambiguous_labels = meaning;
+                assert_eq!(session.announce(nlri), [format!("{family}:{route}")]);
+                session.dialect.ambiguous_labels = later;
+                assert_eq!(session.withdraw(nlri), [""; 0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn labels_that_read_only_one_way_need_neither_the_key_nor_the_capability() {
+    let check = |nlri, route| comes_and_goes(Family::Ipv4Labelled, 0, nlri, route);
+    check("48 000640 03e811 0a0001", "ipv4-labelled:10.0.1.0/24");
+    check("38 000640 0a000201", "ipv4-labelled:10.0.2.1/32");
 }
 
 #[test]

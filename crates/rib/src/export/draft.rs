@@ -5,7 +5,7 @@
 
 use std::{hash::BuildHasher, net::IpAddr, ops::Range};
 
-use bgp::{Dialect, Family, HEADER_LEN, Route};
+use bgp::{Dialect, Family, Route, UpdateSizer};
 use foldhash::fast::FixedState;
 use guard::planted::{self, Site};
 use hashbrown::{HashMap, HashTable};
@@ -28,8 +28,6 @@ pub(super) type FormNumber = u32;
 /// What a withdrawal has instead.
 pub(super) const NO_FORM: FormNumber = FormNumber::MAX;
 
-/// The most that an UPDATE of withdrawals holds besides them.
-const WITHDRAWAL_OVERHEAD: usize = HEADER_LEN + 11;
 const USUAL_FORM_BYTES: usize = 96;
 /// What follows the last line of a list.
 const END: u32 = u32::MAX;
@@ -54,9 +52,7 @@ struct List {
     form: FormNumber,
     /// Its first line and its last.
     lines: [u32; 2],
-    /// The bytes that an empty UPDATE has free, and that its last has.
-    room: u16,
-    room_left: u16,
+    sizer: UpdateSizer,
 }
 
 pub(super) struct Draft<'a, F: TableFormat> {
@@ -202,9 +198,9 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         let (line, next) = (self.lines.len() as u32, self.lists.len() as u32);
         let first = self.first_list(form, next);
         let form = (first.and_then(|it| self.lists.get(it as usize))).map_or(form, |it| it.form);
-        let room = match self.forms.get(form as usize) {
-            Some(form) => form.room,
-            None => (self.dialect.max_message - WITHDRAWAL_OVERHEAD) as u16,
+        let sizer = match self.forms.get(form as usize) {
+            Some(form) => UpdateSizer::of_announcements(form.room.into(), self.dialect),
+            None => UpdateSizer::of_withdrawals(),
         };
         let is_it = |&it: &u32| it == next || self.lists[it as usize].readers == readers;
         let number = (first.filter(is_it))
@@ -214,8 +210,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
                 readers,
                 form,
                 lines: [line; 2],
-                room,
-                room_left: 0,
+                sizer,
             });
         }
         self.append(number, route);
@@ -226,14 +221,8 @@ impl<'a, F: TableFormat> Draft<'a, F> {
     #[inline]
     pub(super) fn append(&mut self, number: u32, route: Route<F>) {
         let line = self.lines.len() as u32;
-        let (list, len) = (&mut self.lists[number as usize], len_with_id(&route));
-        if usize::from(list.room_left) < len || self.family.is_sent_singly() {
-            let overhead = self.dialect.max_message - usize::from(list.room);
-            self.bytes += overhead;
-            list.room_left = (self.dialect.fill_limit(overhead + len) - overhead) as u16;
-        }
-        self.bytes += len;
-        list.room_left = list.room_left.saturating_sub(len as u16);
+        let list = &mut self.lists[number as usize];
+        self.bytes += list.sizer.add(&route, self.dialect).0;
         if let Some(last) = self.lines.get_mut(list.lines[1] as usize) {
             last.1 = line;
         }

@@ -121,6 +121,7 @@ impl Peer {
             takes_stale: false,
             is_over_ipv6: false,
             has_block_in_key: false,
+            ambiguous_labels: bgp::AmbiguousLabels::Refuse,
             accepts_extended: false,
             max_message: match self.profile.extras.extended_messages {
                 true => bgp::MAX_EXTENDED_MESSAGE,

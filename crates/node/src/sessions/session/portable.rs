@@ -161,7 +161,9 @@ impl Replica {
         let peer = config.peer(replica.peer());
         let agreement = || {
             let mut agreed = terms::read(session.agreement.as_ref())?;
-            agreed.dialect.has_block_in_key = peer.is_some_and(|it| it.group.vpls_block_in_key);
+            if let Some(peer) = peer {
+                peer.group.complete(&mut agreed.dialect);
+            }
             Result::Ok(agreed)
         };
         replica.phase = match session.state() {

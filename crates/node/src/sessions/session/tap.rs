@@ -190,6 +190,11 @@ impl Replica {
                 if let Some(fault) = update.faults.iter().find(costs_routes) {
                     return Err(malformed(fault));
                 }
+                // Peers would be sent the rule, and then the withdrawal of its old spelling. Most take both for one.
+                if let Some(key) = update.first_with_spare_bits() {
+                    let why = format!("{key} has bits set after the length of a prefix");
+                    return Err(malformed(&why));
+                }
                 for withdrawn in update.withdrawn() {
                     (self.routes)
                         .withdraw(withdrawn, |shard, it| changed(run.epoch, shard, it, None));

@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 
-use bgp::{AttrView, Attributes, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, Route};
+use bgp::{
+    AttrView, Attributes, ExtendedCommunity, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, Route,
+};
 use config::{Destination, Role, Verdict};
 use guard::planted;
 use guard::planted::Site;
 
-use super::{Admitted, Asking, NON_TRANSITIVE, UpdateGroup, len_with_id};
+use super::{Admitted, Asking, UpdateGroup, len_with_id};
 use crate::Path;
 use crate::family::TableFormat;
 
@@ -104,7 +106,8 @@ impl UpdateGroup {
         let is_stale = self.heeds_stale && attrs.is_stale();
         let private_as = self.private_as.map(|it| (it, attrs.as_path.asns().count()));
         // The policy must see what it sees in `accepts`, by which groups are found to be alike.
-        let (verdict, has_set) = (self.policy).run_noting_edits(to, path.source, attrs, self.asn);
+        let (verdict, mut has_set) =
+            (self.policy).run_noting_edits(to, path.source, attrs, self.asn);
         if verdict == Verdict::Reject {
             return None;
         }
@@ -132,42 +135,90 @@ impl UpdateGroup {
             attrs.local_pref = None;
             attrs.originator_id = None;
             attrs.cluster_list.clear();
-            attrs.remove(&self.withheld);
+            attrs.remove_unless_needed(&self.withheld, self.family);
             attrs.remove(&[AIGP]);
-            (attrs.extended_communities).retain(|c| c & NON_TRANSITIVE == 0);
+            // RFC 4360 section 6 stops only those that the route has brought along.
+            has_set.non_transitive.sort_unstable();
+            attrs.extended_communities.retain(|it| {
+                ExtendedCommunity(*it).is_transitive()
+                    || has_set.non_transitive.binary_search(it).is_ok()
+            });
         }
         attrs.suffice_for(self.family).then_some(())
     }
 }
 
-#[test]
-fn bug_910_an_sr_policy_leaves_the_as_only_with_its_path() {
-    let is_sent = |keys: &str| {
+#[cfg(test)]
+mod tests {
+    use bgp::{Family, Opaque, OpaqueKey};
+
+    use super::*;
+
+    /// What an eBGP peer is sent of a client's route, if its export policy has a term with these keys.
+    fn sent(family: Family, then: &str, attrs: &Attributes) -> Option<Attributes> {
         let config = config::Config::parse(&format!(
             "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
-            policy.all.default = 'accept'
-            group.g = {{ role = 'ebgp', export = 'all'{keys} }}
+            policy.out = {{ default = 'accept', term = [{{ then = {{ {then} }} }}] }}
+            group.g = {{ role = 'ebgp', export = 'out' }}
             peer = [{{ address = '10.0.0.1', group = 'g' }}]"
         ))
         .unwrap();
-        let (source, family) = ([10, 0, 0, 1].into(), bgp::Family::Ipv4SrPolicy);
-        let attrs = Attributes {
-            extended_communities: vec![0x0102 << 48],
-            others: vec![0xc0, 23, 4, 0, 15, 0, 0],
-            ..Attributes::new(source)
-        };
+        let source = [10, 0, 0, 1].into();
         let path = Path {
             source,
             role: Role::Client,
             attrs: &attrs.to_bytes(),
         };
-        let to = Destination::of::<bgp::Opaque>(&bgp::OpaqueKey::example(family).unwrap());
+        let to = match OpaqueKey::example(family) {
+            Some(key) => Destination::of::<Opaque>(&key),
+            None => bgp::Prefix::from(source).into(),
+        };
         let group = &config.peer(source).unwrap().group;
         let group = UpdateGroup::new(&config, group, &Default::default(), family);
-        group
-            .attributes(to, &path, &mut Attributes::default())
-            .is_some()
-    };
-    assert!(!is_sent(""));
-    assert!(is_sent(", attributes.allow = [23]"));
+        let sent = group.attributes(to, &path, &mut Attributes::default())?;
+        Some(Attributes::parse(&sent).unwrap())
+    }
+
+    fn with_tunnel() -> Attributes {
+        Attributes {
+            extended_communities: vec![0x0102 << 48],
+            others: vec![0xc0, 23, 4, 0, 15, 0, 0, 0xc0, 40, 1, 0],
+            ..Attributes::new([10, 0, 0, 1].into())
+        }
+    }
+
+    #[test]
+    fn bug_910_an_sr_policy_leaves_the_as_only_with_its_path() {
+        let is_sent = |then| sent(Family::Ipv4SrPolicy, then, &with_tunnel()).is_some();
+        assert!(is_sent("action = 'accept'"));
+        assert!(!is_sent("remove_attribute = [23]"));
+    }
+
+    #[test]
+    fn bug_1850_tunnels_and_segment_ids_leave_the_as_in_the_families_that_need_them() {
+        let codes = |family| {
+            let sent = sent(family, "action = 'accept'", &with_tunnel()).unwrap();
+            Vec::from_iter(sent.other_attributes().map(|it| it.code))
+        };
+        assert_eq!([Family::Evpn, Family::Vpnv6].map(codes), [[23, 40]; 2]);
+        assert_eq!(
+            [Family::Ipv4, Family::Ipv4Labelled].map(codes),
+            [[0_u8; 0]; 2]
+        );
+    }
+
+    #[test]
+    fn bug_1852_a_non_transitive_community_leaves_the_as_only_if_our_export_term_adds_it() {
+        let [added, brought, both] = [1, 2, 3].map(|it| 0x4004_fde8_0000_0000_u64 + it);
+        let attrs = Attributes {
+            extended_communities: vec![brought, both],
+            ..Attributes::new([10, 0, 0, 1].into())
+        };
+        let then = format!("add_community = ['{added:#x}', '{both:#x}']");
+        let mut sent = sent(Family::Ipv4, &then, &attrs)
+            .unwrap()
+            .extended_communities;
+        sent.sort_unstable();
+        assert_eq!(sent, [added, both]);
+    }
 }
