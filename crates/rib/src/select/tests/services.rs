@@ -119,7 +119,9 @@ fn bug_910_an_sr_policy_that_import_leaves_without_a_path_is_refused() {
         others: vec![0xc0, 23, 4, 0, 15, 0, 0],
         ..through(&[64500])
     };
-    let mut owner = Owner::new();
+    let mut owner = Owner::with(
+        "[[peer]]\naddress = '10.0.2.1'\ngroup = 'upstreams'\nattributes.discard = [23]",
+    );
     for role in [Role::Client, Role::Ebgp] {
         let (from, mut routes) = (source(role, 1), RouteWriter::default());
         let route = Route::<Opaque>::named(key.clone(), 0);
