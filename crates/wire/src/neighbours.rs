@@ -77,6 +77,8 @@ pub struct GatewayState {
     pub mac: Option<Mac>,
     /// Whether it has stopped answering, or never did.
     pub is_silent: bool,
+    /// Whether it has ever missed a request. Until then, no other evidence is wanted.
+    pub has_missed: bool,
     is_avoided: bool,
 }
 
@@ -199,6 +201,7 @@ impl Neighbours {
             address: it.address,
             mac: it.entry.mac,
             is_silent: it.unanswered >= SILENT_AFTER,
+            has_missed: it.missed_at.is_some(),
             is_avoided: it.is_avoided,
         })
     }

@@ -63,7 +63,8 @@ impl Outlet {
 
     /// An ACK from behind a gateway shows that the gateway forwards (RFC 4861 section 7.3.1).
     pub(super) fn report_deliveries(&mut self, delivered_at: [Option<Instant>; 2], bus: &mut Bus) {
-        if delivered_at != self.delivered_at && bus.has_room(Address::Steering) {
+        let is_wanted = self.ways.gateways.iter().any(|it| it.has_missed);
+        if is_wanted && delivered_at != self.delivered_at && bus.has_room(Address::Steering) {
             self.delivered_at = delivered_at;
             bus.tell_steering(ToSteering::Delivered(delivered_at));
         }
