@@ -23,6 +23,9 @@ With no answers, a frozen peer's session lasted 20 s instead of 9, and a new cli
 
 **A wrong guess.** Echoes at first began only while two requests were unanswered. A policer that dropped every other request never got that far, and was asked 21 times a second.
 
+Sessions at first reported ACKs at every tick. That shifted the simulator's timing, and one run of `ingress_does_not_keep_returning_to_a_deaf_port_…` then accused both working nodes in the same instant and lost sessions.
+That looks like the open part of [bug 196](bug-196-all-nodes-accused-at-once.md). They now report only after a missed request, which restores the timing and does not fix that fault.
+
 **The test.** `router_polices_arp.py`, and `bug_1882_a_gateway_that_forwards_is_alive_and_asked_once_a_second`.
 
 **What is left.** A router that answers no ARP and returns no probes seems dead to a node whose sessions are idle. A node that has just started needs one answer, or a pinned MAC.

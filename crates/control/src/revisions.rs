@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::Settings;
-use config::{Change, Config};
+use config::{Change, Config, Location};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -53,11 +53,9 @@ pub struct Proposal {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_time_s: Option<u64>,
     /// The file that the text was read from. The text is then refused if it undoes a change that the file has never had.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// It comes in a header, as the author's name does.
+    #[serde(skip)]
     pub file: Option<File>,
-    /// Accept such a text all the same, as its author has named the version.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_undo: bool,
     /// Overwrite whatever has changed since. Disabled peers stay disabled.
     #[serde(default)]
     pub force: bool,
@@ -86,7 +84,7 @@ impl Proposal {
     /// The file that must not undo others' changes.
     pub fn guarded_file(&self) -> Option<&File> {
         (self.file.as_ref())
-            .filter(|_| !self.force && !self.may_undo && matches!(self.source, Source::Text(_)))
+            .filter(|it| !self.force && !it.may_undo && matches!(self.source, Source::Text(_)))
     }
 
     /// Where the change comes from.
@@ -357,6 +355,9 @@ impl Running {
                 node.name
             )));
         }
+        if from_file && !asked.force {
+            require_kept_costs(&self.config, new)?;
+        }
         // Other zones give nodes other shares of the work, for which they may lack the memory.
         let is_due = match asked.source {
             Source::Version(to) if self.awaits_confirmation() => {
@@ -473,6 +474,23 @@ pub fn require_gateways(old: &Config, new: &Config) -> Result<(), Refused> {
         Some(lack) => Err(Refused::Conflict(format!("nothing was changed: {lack}"))),
         None => Ok(()),
     }
+}
+
+fn require_kept_costs(old: &Config, new: &Config) -> Result<(), Refused> {
+    let drops = |is: &&Location| {
+        old.locations
+            .iter()
+            .any(|it| is.drops_costs_for_routers(it))
+    };
+    let table = match new.locations.iter().find(drops) {
+        None => return Ok(()),
+        Some(it) if it.name.is_empty() => "igp".to_owned(),
+        Some(it) => format!("igp.location.{}", it.name),
+    };
+    Err(Refused::Conflict(format!(
+        "[{table}] needs its `costs` and `default_cost` until those of its first `routers` are learned; \
+         add `routers` now, and change the others afterwards, or add --force"
+    )))
 }
 
 fn membership(config: &Config) -> BTreeMap<&str, (SocketAddr, Option<SocketAddr>)> {
