@@ -10,4 +10,4 @@
 
 **The test.** The case `other_vlan_keeps_the_cluster_down.py`, and with `HOW=first` for the filter.
 
-**The cost.** Bug 348 is open again.
+**The cost.** Bug 348 was open again, until it got another fix.

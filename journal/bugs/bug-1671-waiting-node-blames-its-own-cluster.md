@@ -10,4 +10,4 @@
 
 **The test.** The case `waiting_node_blames_its_own_cluster.py`.
 
-**The cost.** Bug 348 is open again.
+**The cost.** Bug 348 was open again, until it got another fix.

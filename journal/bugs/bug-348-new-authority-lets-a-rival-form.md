@@ -42,4 +42,24 @@ Nine restarts of a majority beside a living node (`HOW=own`) took 3.2 to 4.7 s w
 - Its message hid the true reasons why a node waits ([bug 1671](bug-1671-waiting-node-blames-its-own-cluster.md)).
 - It missed images that boot together with the cluster (`HOW=together`), or whose port gets its carrier late ([bug 1672](bug-1672-images-form-before-their-port-is-up.md)). Under `routed` steering it did nothing.
 
-**What is left.** The case is expected to fail. Images that no member reaches have the disks and the links of a cluster's own cold start, which must succeed. The only other evidence is on the peers' segment, and is neither authentic nor always there.
+## A signed notice on the segment
+
+**The fix.** Under `link` steering, every node broadcasts the label of its last [secret](../secret-after-removal.md) on the peers' segment four times a second, with a nonce. A member of another generation that has a leader and a later
+secret answers, with a MAC under the asker's secret (`safety/challenge.rs`). The asker then ends its generation, and founds none for ten minutes, unless it gets a later record. `cluster create` now draws a first secret.
+
+Unlike the attempt above, only proof holds a node, and nobody waits for silence.
+
+| who | why it cannot keep the real cluster down |
+| --- | --- |
+| a stranger, in any VLAN (bug 1670) | It has no secret. |
+| a removed node, or images that have formed first | They lack the last secret. From a removal until that is saved, the cluster does not ask. |
+| the cluster itself, towards a member that lags | The question's tag shows it the same generation, and a node without a leader answers nothing. |
+| a copy of the cluster with another service address | The MAC covers the lowest service address. |
+
+**The test.** Those of `challenge.rs`, and the case's three forms. The cases of bugs 216, 1670 and 1671 pass.
+
+**The cost.** A thread, and four broadcasts a second from each node. Whoever has a current backup and a port on the peers' segment can end the cluster's generation; such a host could already take the service address by ARP.
+If a full copy of the cluster runs beside it on the same address, and a node is removed from the copy, the copy is the one that survives.
+
+**What is left.** Images have just what a cold start has under `routed` steering, and while the real cluster is down. So have those of a cluster that was created without a secret, from before its first removal,
+and those from the moments of a removal. An image of an earlier release asks nothing. A port that forwards late is [bug 1672](bug-1672-images-form-before-their-port-is-up.md).

@@ -6,7 +6,7 @@ HOW=together: all five boot at once.
 HOW=own: there are no images. Two members of three restart again and again, at times just after the third, and must not wait for it.
 
 Promise: P5. Bug 347 differs only in why no member calls the images.
-Cause: only a cluster's first start listens for another on its address.
+Cause: only a cluster's first start listened for another on its address.
 CONTROL=1: the members reach the images."""
 
 from disks import *

@@ -3,7 +3,8 @@
 late, as with LACP or spanning tree. They form a second cluster, which then resets the client's session.
 
 Promise: P5, "a starting node also forms none while an unknown MAC announces the service address". It is a form of bug 348.
-Cause: `guard_restart` (stratus/src/first_start.rs) takes a port without a carrier for a silent segment, and stops once a cluster has formed.
+Cause: the images speak as soon as their ports forward, and are told up to 0.25 s later that they are superseded.
+BUSY=1: the client sends all the time, and so also just then.
 CONTROL=1: the ports are up from the start."""
 
 from disks import *
@@ -31,6 +32,10 @@ def check(net):
     plant.start(0, 1)
     time.sleep(6)
     net.sh(None, "ip link set n0-eth1 up; ip link set n1-eth1 up")
+    for _ in range(200 * ("BUSY" in os.environ)):
+        if not client.ended:
+            client.send(message(4, b""))
+        time.sleep(0.01)
     time.sleep(14)
     found = ["two clusters serve one address"] * all(plant.cluster(i) for i in (0, 2))
     return found + [f"the client's session ended: {client.ended}"] * bool(client.ended)

@@ -113,6 +113,7 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
     if order.is_shadow {
         first.make_shadow();
     }
+    first.draw_secret(rand::random());
     let failure = || {
         format!(
             "cannot save in {}; mend that, and repeat the command",

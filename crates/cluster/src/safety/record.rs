@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Duty;
 use crate::releases::Releases;
 use crate::safety::old_formats::{self, OldRecord};
-use crate::safety::secrets::Secrets;
+use crate::safety::secrets::{Secret, Secrets};
 use crate::safety::voters::Voters;
 use crate::settings::{Position, Settings, Stamp};
 
@@ -212,6 +212,12 @@ impl DiskFile {
         record.releases = old.releases.clone();
         record.duty = old.duty.clone();
         new
+    }
+
+    /// Gives a first record its secret. Nobody must be able to guess the `entropy`.
+    pub fn draw_secret(&mut self, entropy: [u8; 16]) {
+        self.record.secrets.pending = Some(Secret::draw(entropy, self.record.stamp));
+        self.record.secrets.note_saved();
     }
 
     /// Keeps a new cluster silent until another hands its sessions over.

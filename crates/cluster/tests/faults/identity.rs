@@ -522,7 +522,7 @@ fn a_new_cluster_names_the_one_disk_that_holds_its_changes_up() {
     world.change(0, Change::CheckDisks).unwrap();
 }
 
-/// A known issue: see journal/secret-after-removal.md.
+/// As under `routed` steering, where they share no segment with the cluster. See journal/secret-after-removal.md.
 #[test]
 #[should_panic = "two generations hold leases"]
 fn bug_348_images_of_former_nodes_that_nobody_calls_form_no_cluster() {
