@@ -10,8 +10,8 @@ use rand::prelude::*;
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use super::limits::Limits;
 use super::machines;
+use crate::limits::Limits;
 use crate::world::{Peer, PeersShape, Spread, TableShape};
 use crate::{RunArgs, Steering};
 
@@ -52,6 +52,8 @@ pub(super) struct Scenario {
     pub(super) keep_going: bool,
     /// How many times its value after half of the phases the peak memory may be at the end.
     pub(super) memory_growth_limit: Option<f64>,
+    /// The run fails if it is still waiting for the reflector after so long.
+    pub(super) time_limit_s: Option<u64>,
     draw: Option<Draw>,
     #[serde(default)]
     pub(super) limits: Limits,
@@ -162,8 +164,11 @@ pub(super) enum Action {
         #[serde(default)]
         dead_share: f64,
     },
-    /// Half of the slow clients stop reading, and half trickle.
-    SlowDown,
+    /// Half of the slow clients that are connected stop reading, and half trickle. Or they read at
+    /// rates between these two, with as many in each factor of ten.
+    SlowDown {
+        read_mb_s: Option<[f64; 2]>,
+    },
     SpeedUp,
     /// A fault as in `stratus-lab fault`. A node may also be `same`, for those of the last fault,
     /// `not-NODE`, for the one after it, or `zone-of-NODE`, for all in its zone.
@@ -273,6 +278,7 @@ impl Scenario {
         let steering = scenario.steering;
         (scenario.phases).retain(|phase| phase.steering.is_none_or(|it| it == steering));
         scenario.fabric = args.fabric.clone().unwrap_or(scenario.fabric);
+        scenario.time_limit_s = args.time_limit.or(scenario.time_limit_s);
         scenario.signed = args.signed;
         scenario.tcp_sack_prompt |= args.sack_prompt;
         scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
