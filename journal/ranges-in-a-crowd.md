@@ -38,7 +38,25 @@ The bound on a backlog's own ranges is soft. Joining them sends changes early, s
 
 Each row is **one run**, of a build with counters. The runs were not made in turns, and the last column shows how long the host kept the 32 vCPUs waiting.
 
-@@FIGURES@@
+| many talkers | until all clients are right, s | the load generator's processor time, s | waited, s |
+| --- | --- | --- | --- |
+| 0.2.0 (4c51f9c5) | 38.5 | 660 | 80 |
+| shared ranges, coalescing, counts, and churn apart | 56.2 | 737 | 2 |
+| that with offers of at least 1 MB | 53.2 | 714 | 96 |
+| that with no wait for any backlog | 41.5 | 702 | 109 |
+| that with both, and 8 ranges for each | 40.9 | 692 | 89 |
+
+The load is 180 GB in 1,700 million UPDATEs. The generator alone needs 21 s of all 32 vCPUs to check those, so the goal of 25 s is out of reach on one machine.
+
+| a rejoin in a crowd | settled after the restart, s | prompt clients' p99, ms | the Loc-RIB had come after, s | old values, MB | joining clients were right after, s | waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| shared ranges, counts, and churn apart | 28.2 | 159 | 10 | 208 | 23.5 | 81 |
+| and coalescing | 25.8 | 139 | 9 | 187 | 28.8 | 15 |
+| that with 64 copies at a time, and old values in pieces of 256 KB | 19.2 | 155 | 4 | 155 | 31.9 | 5 |
+| 16 copies, delays in messages, early questions from different positions | 26.1 | 118 | 3 | 258 | 39.0 | 315 |
+
+**What was built in the end has not been timed at this size.** It joins the last two rows of the rejoin, and lets coalescing take 512 changes instead of 4,096, as the joining clients seemed to pay for it.
+For the talkers it has the rule of the quarter in place of no wait at all. With 700 talkers on five cores, that rule took a bulk marker's mean wait from 131 to 44 ms, and the time stayed bound by the processors.
 
 ## The study's options
 
@@ -56,13 +74,14 @@ These had 3 nodes on 6 shared cores: 2,400 talkers, and 1,300 clients of which 8
 | those and the shared ranges | | 11.5 | 0.20 |
 
 At full size the shared ranges alone cured the talkers, but the rejoin still took 40 s, with a p99 of 6.8 s.
-That smaller rejoin also ran twice with the changes above, but 16 copies at a time, on five starved cores: it settled after 27 and 33 s, with a p99 of 3.1 and 7.7 s. Markers took 200 to 400 ms there without waiting for any backlog. The study's patch was not run beside it.
+That smaller rejoin also ran twice with most of the changes above and 16 copies at a time, on five starved cores: it settled after 27 and 33 s, with a p99 of 3.1 and 7.7 s. Markers took 200 to 400 ms there without waiting for any backlog. The study's patch was not run beside it.
 
 ## Costs, and what is left
 
 - **In a crowd, few changes overtake a backlog.** With 400 dual-stack sessions behind on a node, about 10 can be ahead of each table, so bugs 902 and 1300 return there. A second index in each view, for "and all single changes up to here", would cost no range.
 - **Churn is no longer slowed for clients that export cannot keep up with,** and a flood is not while first tables outnumber them. Their backlog is at most one table.
 - While a slot has a joiner its sessions are in no stream, and that is now true of more slots at once.
+- The rejoin's first phase, in which 60 eBGP peers send 4M paths to 2,400 clients, took 32 to 47 s. It was not traced.
 - Coalescing uses the encoder for steps that no other peer shares. When the encoder is full, that delays first tables.
 
 ## Wrong guesses
