@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use clap::ValueEnum;
-use stratus_sim::{Feature, processors, run, run_all};
+use stratus_sim::{Feature, LONG_SEEDS, processors, run, run_all};
 
 const SEEDS: Range<u64> = 0..2300;
+/// Each takes twice as long.
+const FIRST_LONG_SEEDS: Range<u64> = LONG_SEEDS..LONG_SEEDS + 48;
 
 fn assert_all_pass(seeds: &[u64]) {
     let runs = run_all(seeds, processors(), |_| {});
@@ -17,6 +19,16 @@ fn assert_all_pass(seeds: &[u64]) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     assert_all_pass(&SEEDS.collect::<Vec<_>>());
+}
+
+#[test]
+fn the_first_long_seeds_keep_every_promise() {
+    for feature in Feature::value_variants() {
+        let count = FIRST_LONG_SEEDS.filter(|&it| feature.is_in(it)).count();
+        let is_tried = count >= 5 || SEEDS.contains(&feature.first_seed());
+        assert!(is_tried, "only {count} seeds have {feature:?}");
+    }
+    assert_all_pass(&FIRST_LONG_SEEDS.collect::<Vec<_>>());
 }
 
 #[test]
@@ -43,7 +55,7 @@ fn seeds_that_once_failed_keep_every_promise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..4 {
+    for seed in (0..4).chain([LONG_SEEDS + 2]) {
         assert_eq!(run(seed), run(seed));
     }
 }

@@ -103,7 +103,7 @@ pub(crate) struct Kept {
     has_hidden_path: BTreeSet<(usize, Prefix)>,
     /// By client and source.
     awaited: BTreeMap<(usize, usize), Awaited>,
-    /// When the cluster last lost power, and its first session since.
+    /// When the cluster last lost its power or all carriers, and its first session since.
     restart: Option<(Time, Option<Time>)>,
     /// When a peer last opened a session or delivered routes.
     pub(crate) last_input: Time,
@@ -194,6 +194,11 @@ impl Kept {
         }
     }
 
+    /// The cluster may take a loss of all its links for a restart.
+    pub(crate) fn carriers_lost(&mut self, now: Time) {
+        self.restart = Some((now, None));
+    }
+
     pub(crate) fn message_read(&mut self, peer: usize) {
         self.peers[peer].silent_since = None;
     }
@@ -270,19 +275,24 @@ impl Kept {
     /// Until when End-of-RIB waits for an idle source, and for one that is sending its table.
     fn limits(&self, client: usize, wait: Wait) -> (Time, Time) {
         let for_restarting_peers = self.deferral_time * 5 / 6;
-        let longest = match self.peers[client].has_restarted {
+        let for_client = match self.peers[client].has_restarted {
             true => for_restarting_peers,
             false => self.deferral_time,
         };
         let (start, idle, longest) = match wait {
             Wait::Outage { client_returned } => (client_returned, IDLE_WAIT, for_restarting_peers),
-            Wait::Restart => (self.first_session(), longest, longest),
+            Wait::Restart => (self.first_session(), for_client, for_client),
         };
         let end = |wait| start.map_or(Time::MAX, |start| start + wait - SLACK);
-        (end(idle.min(longest)), end(longest))
+        // A restart of the whole cluster has one limit for all, also for an outage that falls into it.
+        let restart_end = |wait| self.first_session().map(|first| first + wait);
+        let is_in_restart = start < restart_end(self.deferral_time + SLACK);
+        let last = restart_end(for_client - SLACK).filter(|_| start.is_some() && is_in_restart);
+        let last = last.unwrap_or(Time::MAX);
+        (end(idle.min(longest)).min(last), end(longest).min(last))
     }
 
-    /// Since the last loss of power.
+    /// Since the last such loss.
     pub(crate) fn first_session(&self) -> Option<Time> {
         self.restart?.1
     }

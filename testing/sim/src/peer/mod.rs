@@ -100,6 +100,8 @@ pub(crate) struct Peer {
     /// The large table that it sends, and what it holds of others'.
     pub(crate) bulk: Option<Bulk>,
     pub(crate) bulk_held: HashSet<u32>,
+    /// That of its present or last BFD session.
+    discriminator: u32,
     /// What its clock showed when the run began.
     clock: Instant,
 }
@@ -122,6 +124,7 @@ impl Peer {
             is_restarting: false,
             bulk: None,
             bulk_held: HashSet::new(),
+            discriminator: 0,
             clock: Instant::now(),
         }
     }
@@ -274,7 +277,7 @@ impl Peer {
     }
 
     /// Ends a session that the peer would rather have kept.
-    fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
+    pub(crate) fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
         info!("p{} loses its connection: {reason}", self.number);
         if let Some(tcp) = self.tcp().filter(|_| self.heard().is_some()) {
             let deaf_for = at.now - tcp.advanced;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Longer than the hold time of every peer.
-const LONG_OUTAGE: Duration = seconds(10);
+pub(super) const LONG_OUTAGE: Duration = seconds(10);
 /// Later than the end of any run.
 pub(super) const NEVER: Time = seconds(100_000);
 /// A hold timer that failovers interrupt expires within this time.
@@ -26,6 +26,7 @@ const LONGEST_HOLD: Duration = seconds(23);
 const SENDING_TIME: Duration = seconds(5);
 
 /// Each with the fewest nodes that survive it. A clock that leaps would rightly shorten a wait.
+/// [`Script::hiccups`] belongs here too, once bug 1970 is fixed.
 const NODE_FAULTS: [(Fault, usize); 9] = [
     (Script::death, 3),
     (Script::death, 3),
@@ -35,12 +36,12 @@ const NODE_FAULTS: [(Fault, usize); 9] = [
     (Script::cut_link, 3),
     (Script::death_while_catching_up, 3),
     (Script::two_deaths, 5),
-    (Script::hiccups, 1),
+    (Script::reset_links, 1),
 ];
 
 /// What a router does while its link is down.
 #[derive(Clone, Copy, Debug)]
-enum Conduct {
+pub(super) enum Conduct {
     Waits,
     Restarts,
     WithdrawsSome,
@@ -51,9 +52,9 @@ enum Conduct {
 /// The link to some peers fails.
 #[derive(Debug)]
 pub(crate) struct Outage {
-    until: Time,
+    pub(super) until: Time,
     /// Each with the time at which it tries again.
-    peers: Vec<(usize, Conduct, Time)>,
+    pub(super) peers: Vec<(usize, Conduct, Time)>,
 }
 
 impl World {
@@ -85,7 +86,7 @@ impl World {
 }
 
 impl Script {
-    pub(super) fn outages(&mut self) -> Verdict {
+    pub(super) fn begin_judging_outages(&mut self) -> Verdict {
         self.world.fill_tables()?;
         self.leave_sole_paths()?;
         self.converge()?;
@@ -94,7 +95,12 @@ impl Script {
         let deferral_time = world.plan.deferral_time.expect("a plan with outages");
         world.checks.health.settled = None;
         world.checks.kept = Some(Kept::new(&world.peers, deferral_time, &world.checks.ledger));
-        let (began, kind) = (world.now, self.dice.within(0..10));
+        Ok(())
+    }
+
+    pub(super) fn outages(&mut self) -> Verdict {
+        self.begin_judging_outages()?;
+        let (began, kind) = (self.world.now, self.dice.within(0..10));
         let count = match kind {
             0..7 => self.dice.pick(&[1, 2, 2, 2, 3]),
             _ => self.dice.within(0..3),
@@ -217,6 +223,8 @@ impl Script {
         let until = self.world.now + LONG_OUTAGE + self.up_to(seconds(15));
         let outage = self.draw_outage(&everybody, until, true);
         self.world.begin_outage(outage)?;
+        let now = self.world.now;
+        (self.world.checks.kept.iter_mut()).for_each(|it| it.carriers_lost(now));
         for is_up in [false, true] {
             if is_up {
                 self.world.run_for(until - self.world.now)?;

@@ -635,6 +635,15 @@ fn a_peer_that_leaves_bytes_unacknowledged_is_cut_off_whatever_its_hold_time() {
     }
 }
 
+/// Bug 1971.
+#[test]
+fn a_successor_knows_before_its_first_tick_that_the_peer_is_cut_off() {
+    let mut cluster = Cluster::new(9, Answer::Nothing);
+    assert!(cluster.run(7.0));
+    cluster.fail_over(0.2);
+    assert!(cluster.owner.silence(cluster.now) > Some(Duration::from_secs(6)));
+}
+
 /// Bug 1457.
 #[test]
 fn a_successor_keeps_the_tcp_mss_that_the_connection_was_opened_under() {

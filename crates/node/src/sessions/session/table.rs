@@ -45,6 +45,13 @@ impl super::Replica {
     pub(crate) fn unheard_for(&self) -> Duration {
         self.clocks.hold.total
     }
+
+    /// What a copy can tell of [`Session::silence`], while the session is established. BFD may have
+    /// found the peer silent long before the timers show it.
+    pub(crate) fn possible_silence(&self) -> Option<Duration> {
+        let by_timers = super::timers::long_silence(&self.clocks, Some(self.phase.established()?));
+        by_timers.or(self.bfd.as_ref().map(|_| crate::clock::REPEAT_INTERVAL))
+    }
 }
 
 impl Session {
@@ -157,7 +164,10 @@ impl Session {
 
     /// How long ago the silence began that would explain an end of the session now, if there was one.
     pub(crate) fn silence(&self, now: Instant) -> Option<Duration> {
-        let (since, seen) = self.table.silence?;
+        let Some((since, seen)) = self.table.silence else {
+            // A successor can be sent the peer's reset before its first tick.
+            return self.timers.long_silence(&self.fsm);
+        };
         (now <= seen + AFTER_SILENCE).then(|| now - since)
     }
 

@@ -1,0 +1,107 @@
+//! A source and a client are cut off together, and the client keeps the source's routes.
+
+use cluster::Lane;
+
+use super::tell;
+use crate::{
+    check::Verdict,
+    plan::Plan,
+    script::{
+        Outage, Script, is_settled,
+        outages::{Conduct, LONG_OUTAGE},
+    },
+    time::{micros, seconds},
+    world::Moment,
+};
+
+const SOURCE: usize = 0;
+const LATE_SOURCE: usize = 1;
+const CLIENT: usize = 2;
+
+fn keep_routes(plan: &mut Plan) {
+    plan.deferral_time = Some(seconds(30));
+    for peer in &mut plan.peers {
+        (peer.extras.graceful, peer.extras.keeps_routes) = (true, true);
+    }
+}
+
+impl Script {
+    /// Cuts peers off until they have lost their sessions. Each then stays away for so many seconds more.
+    fn cut_off(&mut self, peers: &[(usize, Conduct, u64)]) -> Verdict {
+        let until = self.world.now + LONG_OUTAGE + seconds(2);
+        let peers = peers
+            .iter()
+            .map(|&(peer, conduct, away_s)| (peer, conduct, until + seconds(away_s)));
+        let peers = peers.collect();
+        self.world.begin_outage(Outage { until, peers })?;
+        self.world.run_for(until - self.world.now)
+    }
+}
+
+/// Bug 1801.
+#[test]
+fn a_client_that_stays_away_waits_for_a_source_that_is_cut_off_again() {
+    tell(3, keep_routes, |script| {
+        script.begin_judging_outages()?;
+        script.cut_off(&[(SOURCE, Conduct::Waits, 0), (CLIENT, Conduct::Waits, 15)])?;
+        script.world.run_for(seconds(5))?;
+        script.cut_off(&[(SOURCE, Conduct::Waits, 4), (CLIENT, Conduct::Waits, 0)])
+    });
+}
+
+/// Bug 1971.
+#[test]
+fn an_outage_counts_although_the_owner_dies_as_it_ends_the_clients_session() {
+    tell(3, keep_routes, |script| {
+        script.begin_judging_outages()?;
+        let start = script.world.now;
+        for (peer, until_s, back_s) in [(SOURCE, 12, 18), (CLIENT, 5, 14)] {
+            let peers = vec![(peer, Conduct::Waits, start + seconds(back_s))];
+            let until = start + seconds(until_s);
+            script.world.begin_outage(Outage { until, peers })?;
+        }
+        script.world.run_for(seconds(5))?;
+        let owner = script.owner_of(CLIENT);
+        (script.world).act(CLIENT, |peer, at| _ = peer.lose("it gives up", at))?;
+        let proposal = (Moment::Message(Lane::Journal), owner);
+        script.run_until("a proposal", |world| world.moments.contains(&proposal))?;
+        script.wait(micros(100)..micros(400))?;
+        script.kill(owner);
+        script.start_all()
+    });
+}
+
+/// Bug 1970 is open.
+#[test]
+#[should_panic = "End-of-RIB: p2 dropped"]
+fn an_outage_is_remembered_while_nodes_leave_service_in_quick_succession() {
+    tell(3, keep_routes, |script| {
+        script.begin_judging_outages()?;
+        script.cut_off(&[(SOURCE, Conduct::Waits, 18), (CLIENT, Conduct::Waits, 0)])?;
+        for _ in 0..6 {
+            script.hiccups()?;
+            script.wait_until(is_settled)?;
+        }
+        Ok(())
+    });
+}
+
+/// Bug 1972 is open.
+#[test]
+#[should_panic = "End-of-RIB: p2 dropped"]
+fn a_late_client_waits_for_a_restarting_source_although_another_peer_has_waited_for_long() {
+    let slow_source = |plan: &mut Plan| {
+        keep_routes(plan);
+        plan.peers[SOURCE].extras.table_pause = seconds(2);
+    };
+    tell(3, slow_source, |script| {
+        script.begin_judging_outages()?;
+        script.cut_off(&[
+            (3, Conduct::Waits, 0),
+            (SOURCE, Conduct::Restarts, 14),
+            (CLIENT, Conduct::Waits, 18),
+            (LATE_SOURCE, Conduct::Waits, 31),
+        ])?;
+        script.world.run_for(seconds(35))
+    });
+}
