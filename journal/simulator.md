@@ -7,6 +7,7 @@ windows of a millisecond: between two commits, or between a pause and the news o
 ```sh
 cargo run --release -p stratus-sim -- --count 1000          # search
 cargo run --release -p stratus-sim -- --with routed,backbone # only seeds that draw both
+cargo run --release -p stratus-sim -- --with outages         # or bfd, or budget
 cargo run --release -p stratus-sim -- --seed 260 --log debug # replay, with a trace
 testing/sim/teeth/bite.sh                                     # break the rules, and see it notice
 testing/sim/teeth/put-back.sh                                 # put old bugs back, and see their tests fail
@@ -123,6 +124,45 @@ attributes, so new rules may renumber it. In this range that check ends with the
 and are left to unit tests: stating a place before all decisions have it, and activating a shard that was read again
 before its own proposals are through.
 
+## Outages, memory budgets and peers' BFD
+
+These parts had 45 new bugs in one release, and the simulator checked none of them. A seed from 10,000,000,000 on may draw `outages`, `bfd` and `budget`
+beside all other features, so lower seeds run as before. Such a run takes about 7 core-seconds. The checks know only what peers see, so that they outlast the mechanisms.
+
+| feature | what happens | what must hold |
+| --- | --- | --- |
+| `outages` | Peers keep routes, with the N bit, LLGR or neither. Up to three links beyond the gateway fail, overlapping or in turn. All nodes lose carrier or power, and single nodes fail. Peers return late, restart and hold their tables back, pause in mid-table, or are shut down and still accept connections. | No client loses a prefix while a source that has it is kept or awaited (`check/kept.rs`). Stale routes go within 30 s of the last input, or `deferral_time` after a restart. Other peers keep their sessions. |
+| `bfd` | Most peers run multihop BFD through all other faults. One dies, mostly as a node dies or pauses. | P1, so no false Down at either end. The dead peer's routes go within 1 s, or 4 s in a failover, or 3 s after ingress last moved. |
+| `budget` | With 256 MiB, a transit loads up to a third of route memory, clients stall, a peer leaks without end, and a node fails. | Counted memory stays within the budget, looked at every 50 ms. All but the leaking peer and the stalled clients keep P1 to P4. |
+
+- **The check of End-of-RIB asks only what the manual promises.** Peers count as silent together if their links fail within 4 s, or at once with BFD. A wait counts from a client's *first* return.
+  A prefix is not judged once a source has changed it, nor for a client from which one of its paths is hidden. The limit of a restart also ends an outage that falls into it: the manual gives both limits, and the cluster takes the earlier.
+- **Half of the prefixes have one source.** With paths from all sources, and one delay drawn for each peer, 70 runs missed bug 1801: another path hid each loss.
+  With sole paths, and one delay for sources and another for clients, 3 of 90 found it in the unfixed code. Five more showed bug 1345, and one 1513.
+- **Leaked routes bypass the ledger.** Clients only count them, and just two clients are sent them.
+- **A dead peer can delay its own detection.** After a failover, its silence makes ingress fail over, and each move suspends BFD for 2 s more. The manual allows that, so the limit follows the moves that the router sees.
+- **A restarting peer must end its memberships at once.** Ours first held that End-of-RIB back too, and rightly got no VPN routes.
+
+The first 600 runs found bugs [1970](bugs/bug-1970-nodes-forget-an-outage-in-turn.md), [1971](bugs/bug-1971-takeover-hides-an-outage.md),
+[1972](bugs/bug-1972-late-client-shares-an-earlier-wait.md) and [1973](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md). Seeds leave `hiccups` out of outages until 1970 is fixed. They can still meet 1972, as one did.
+
+Two or three of these patches were planted together, and their failures told apart by the promise:
+
+| patch | failed | by |
+| --- | --- | --- |
+| `restart-forgets-sources` | 4 of 12 | End-of-RIB |
+| `idle-source-awaited-for-long` | 1 of 16 | stale routes |
+| `bfd-expires-unconfirmed` | 4 of 12 | P1 |
+| `bfd-never-settles` | 7 of 8 | BFD |
+| `leak-is-never-closed` | 2 of 3, and the third ended earlier | P6 |
+| `leak-closes-bystanders` | 2 of 4 | P1 |
+
+## What a run costs
+
+The profile of the first seeds is flat: 77% is the nodes' own code, in which no function takes over 1.5%, and the checks take about 8%.
+A build at opt-level 3 with thin LTO and all assertions ran 16 seeds in 60 core-seconds, against 69. It takes 900 to build, so it gains nothing in one `make test`.
+In stories with many peers, comparing tables took 35% and comparing streams 14%. Tables are now ranked once for each location, from the last mismatch on, and streams are compared a segment at a time.
+
 ## What `settled` can promise
 
 After every node has said `settled`, no node may be taken out until the next fault. There is one waiver: a healed
@@ -137,8 +177,8 @@ With that fixed, none of 20,000 failed.
 
 ## What it cannot see
 
-Tables are small, so the memory budget is the lab's to test; here I9 means only that no routes or sessions are
-left over. Only runs with the feature `overload` have cards of limited speed, and steps that take time, by the
+Memory is what the nodes count, so what they fail to count is the lab's to find. Kept routes never expire at a client,
+the list of known peers is saved without delay, and peers' BFD shares our state machine and loses no packet to bad weather. Only runs with the feature `overload` have cards of limited speed, and steps that take time, by the
 bytes that they move. The links' credit is the program's own code, but the kernel's TCP beneath it is one queue
 that loses nothing. In every run, no message between nodes may be longer than 384 KiB. A peer
 either dials or listens, so both never open at once. The program's own threads, links and sockets are

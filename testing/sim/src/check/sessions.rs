@@ -19,8 +19,6 @@ pub(crate) struct Sessions {
     pub(crate) may_be_lost: bool,
     /// The peers that alone may lose theirs, until then: they are cut off, or a burden on memory.
     pub(crate) at_risk: BTreeSet<usize>,
-    /// Unless this is set, a peer whose last BFD session the cluster resumes counts as at risk.
-    pub(crate) judges_bug_1973: bool,
     /// A peer whose present session is to end, until it has.
     pub(crate) dismissal: Option<(usize, Cause)>,
 }

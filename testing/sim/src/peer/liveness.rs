@@ -16,10 +16,7 @@ pub(crate) enum BfdFate {
 impl Peer {
     pub(super) fn start_bfd(&mut self, at: &mut Surroundings) {
         if let Some(session) = &mut self.session {
-            let start = |_| {
-                self.discriminator = (at.dice.any() as u32).max(1);
-                bfd::Session::named(TIMERS, self.discriminator)
-            };
+            let start = |_| bfd::Session::new(TIMERS, at.dice.any());
             session.bfd = self.profile.extras.bfd.map(start);
         }
     }
@@ -32,17 +29,10 @@ impl Peer {
         self.bfd().is_some_and(|it| it.state() == bfd::State::Up)
     }
 
-    pub(crate) fn handle_bfd(&mut self, packet: bfd::Packet, at: &mut Surroundings) {
-        let Some(bfd) = self.session.as_mut().and_then(|it| it.bfd.as_mut()) else {
-            return;
-        };
-        // Only a session that has just been resumed, or has just come up, polls.
-        let is_resumed = packet.is_poll && packet.your_discriminator != self.discriminator;
-        if is_resumed && bfd.heard().is_none() && !at.checks.sessions.judges_bug_1973 {
-            at.checks.sessions.at_risk.insert(self.number);
-            at.checks.routes_lost(self.number, at.now);
+    pub(crate) fn handle_bfd(&mut self, packet: bfd::Packet, now: Time) {
+        if let Some(bfd) = self.session.as_mut().and_then(|it| it.bfd.as_mut()) {
+            bfd.handle_packet(packet, self.clock + now);
         }
-        bfd.handle_packet(packet, self.clock + at.now);
     }
 
     /// Sends what is due. The error is why the BGP session is over.

@@ -100,8 +100,6 @@ pub(crate) struct Peer {
     /// The large table that it sends, and what it holds of others'.
     pub(crate) bulk: Option<Bulk>,
     pub(crate) bulk_held: HashSet<u32>,
-    /// That of its present or last BFD session.
-    discriminator: u32,
     /// What its clock showed when the run began.
     clock: Instant,
 }
@@ -124,7 +122,6 @@ impl Peer {
             is_restarting: false,
             bulk: None,
             bulk_held: HashSet::new(),
-            discriminator: 0,
             clock: Instant::now(),
         }
     }

@@ -154,6 +154,16 @@ pub(crate) fn answer_left_up(
     let disabled = bfd::Timers::symmetric(Duration::from_secs(1), DISABLED_MULTIPLIER);
     let timers = settings.map_or(disabled, timers);
     let discriminator = peer_bfd::discriminator(key, arrived.peer);
+    let mut machine = resumed(timers, discriminator, theirs, now);
+    let bytes = match settings.is_some() || has_a_stake {
+        true => machine.poll_packet(now)?.encode(),
+        false => machine.shut_down().encode(),
+    };
+    Some(Outbound::Bfd(BfdPacket { bytes, ..arrived }, None))
+}
+
+/// A session that is up, and owes an answer to `theirs`.
+fn resumed(timers: bfd::Timers, discriminator: u32, theirs: Packet, now: Instant) -> bfd::Session {
     let mut machine = bfd::Session::named(timers, discriminator);
     machine.resume(theirs, now);
     machine.handle_packet(
@@ -163,11 +173,7 @@ pub(crate) fn answer_left_up(
         },
         now,
     );
-    let bytes = match settings.is_some() || has_a_stake {
-        true => machine.poll_packet(now)?.encode(),
-        false => machine.shut_down().encode(),
-    };
-    Some(Outbound::Bfd(BfdPacket { bytes, ..arrived }, None))
+    machine
 }
 
 fn time_to_listen(settings: config::Bfd) -> Duration {
@@ -291,10 +297,19 @@ impl Session {
         if bfd.is_up() && packet.state == State::Down && packet.your_discriminator == 0 {
             return;
         }
-        self.former_bfd = None;
-        (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         let is_still_up =
             packet.state == State::Up && packet.your_discriminator == bfd.discriminator;
+        // An ingress node may have kept it from the peer's last BFD session. Only the answer to a poll shows that it has not.
+        if bfd.silent_until.is_some() && is_still_up && !packet.is_final {
+            bfd.silent_until = Some(now + time_to_listen(bfd.settings));
+            let poll =
+                resumed(timers(bfd.settings), bfd.discriminator, packet, now).poll_packet(now);
+            let bytes = poll.map(|it| it.encode());
+            return out
+                .extend(bytes.map(|bytes| Outbound::Bfd(BfdPacket { bytes, ..arrived }, None)));
+        }
+        self.former_bfd = None;
+        (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         if bfd.silent_until.take().is_some() && is_still_up {
             bfd.machine.resume(packet, now);
         }

@@ -10,13 +10,11 @@ use crate::{
 
 const CLIENT: usize = 2;
 
-/// Bug 1973 is open.
+/// Bug 1973.
 #[test]
-#[should_panic = "P1: p2 lost its session"]
 fn a_packet_that_a_paused_ingress_node_has_kept_does_not_end_the_peers_next_session() {
     let with_bfd = |plan: &mut Plan| plan.peers[CLIENT].extras.bfd = Some(BfdFate::Shared);
     tell(3, with_bfd, |script| {
-        script.world.checks.sessions.judges_bug_1973 = true;
         script.world.run_for(seconds(4))?;
         let holder = script.world.router.door_holder(CLIENT);
         let ingress = script
