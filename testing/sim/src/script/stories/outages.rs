@@ -2,15 +2,15 @@
 
 use cluster::Lane;
 
-use super::tell;
+use super::{failures, tell};
 use crate::{
     check::Verdict,
     plan::Plan,
     script::{
-        Outage, Script, is_settled,
+        Outage, Script,
         outages::{Conduct, LONG_OUTAGE},
     },
-    time::{micros, seconds},
+    time::{micros, millis, seconds},
     world::Moment,
 };
 
@@ -71,19 +71,22 @@ fn an_outage_counts_although_the_owner_dies_as_it_ends_the_clients_session() {
     });
 }
 
-/// Bug 1970 is open.
+/// Bug 1970 is open. Only some timings take every node out before another has been told.
 #[test]
 #[should_panic = "End-of-RIB: p2 dropped"]
 fn an_outage_is_remembered_while_nodes_leave_service_in_quick_succession() {
-    tell(3, keep_routes, |script| {
+    let story = |script: &mut Script| {
         script.begin_judging_outages()?;
         script.cut_off(&[(SOURCE, Conduct::Waits, 18), (CLIENT, Conduct::Waits, 0)])?;
-        for _ in 0..6 {
+        let end = script.world.now + seconds(16);
+        while script.world.now < end {
             script.hiccups()?;
-            script.wait_until(is_settled)?;
+            script.world.run_for(millis(300))?;
         }
         Ok(())
-    });
+    };
+    let mut all = (0..100).flat_map(|timing| failures(timing, 3, keep_routes, story));
+    assert_eq!(all.find(|it| it.contains("End-of-RIB")), None);
 }
 
 /// Bug 1972 is open.
