@@ -9,8 +9,10 @@
 //!
 //! Such steps are seldom shared, so the rule applies only while the peer may lack a replacement (`loc_rib::replacements`).
 //!
-//! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh sends those routes
-//! again, and a new filter keeps the order only in the pages that it does not touch. A first table and new rules keep none.
+//! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh, new export rules
+//! and a new filter apply to those routes as to any other. Import rules cannot be applied to the past, so new ones end the order.
+//!
+//! A range that has been sent nothing goes to the present. So no round begins until a first table is complete.
 
 use ids::LogIndex;
 use smallvec::SmallVec;
@@ -28,10 +30,11 @@ use crate::{Position, Span};
 enum Next {
     /// By an ordinary step, as none of their routes before this position has been withdrawn.
     Ordinary(Position),
-    /// To a target, deferring the withdrawals since the view. Those that the view itself has deferred are sent.
-    Deferring(Extent, LogIndex),
-    /// To the present, with the withdrawals that the view has deferred.
-    Completing(Extent, Scope),
+    /// To a target, or to the present, or only to the present rules and filter. The scope says which. All but the last
+    /// send the withdrawals that the view has deferred.
+    Own(Extent, Scope),
+    /// Only to the present rules and filter, which change no route before this position.
+    Untouched(Position),
     /// Not until all other ranges have reached the target.
     Waiting,
 }
@@ -39,29 +42,69 @@ enum Next {
 impl Next {
     fn end(&self) -> Option<Position> {
         match self {
-            Next::Ordinary(end) => Some(*end),
-            Next::Deferring(extent, _) | Next::Completing(extent, _) => Some(extent.end),
+            Next::Ordinary(end) | Next::Untouched(end) => Some(*end),
+            Next::Own(extent, _) => Some(extent.end),
             Next::Waiting => None,
         }
     }
 }
 
+impl Scope {
+    fn target(self) -> Option<LogIndex> {
+        match self {
+            Scope::Deferring(target) | Scope::DeferringWhole(target) => Some(target),
+            _ => None,
+        }
+    }
+
+    fn with_target(self, target: LogIndex) -> Scope {
+        match self {
+            Scope::Deferring(_) => Scope::Deferring(target),
+            Scope::DeferringWhole(_) => Scope::DeferringWhole(target),
+            other => other,
+        }
+    }
+}
+
 impl Lane<'_> {
-    /// Whether the peer may lack a route that replaces a withdrawn one.
+    /// Whether the peer may lack a route that replaces a withdrawn one. In a first table only those count that arrived
+    /// during the session, or no withdrawal could ever overtake it.
     #[inline]
     fn may_lack_replacement(&self) -> bool {
         let replaced = self.source.last_replacement();
         replaced > LogIndex(0)
             && self.holds.skips == 0
-            && replaced > self.holds.ranges.oldest()
-            && !self.holds.ranges.views().any(|it| self.has_nothing_by(it))
+            && (replaced > self.holds.ranges.oldest()
+                || replaced > self.served_since && self.is_in_first_table())
+    }
+
+    fn under_present_rules(&self, view: View) -> View {
+        View {
+            rules: self.now.rules,
+            filter: self.now.filter,
+            ..view
+        }
+    }
+
+    fn is_in_first_table(&self) -> bool {
+        self.holds.ranges.views().any(|it| self.has_nothing_by(it))
+    }
+
+    /// Whether the decisions since a view may be exported by the present rules.
+    fn has_same_decisions(&self, view: View) -> bool {
+        view.rules == self.now.rules || view.rules.oldest >= self.same_decisions_since.0
     }
 
     /// Whether all ranges of a view may be sent their withdrawals up to an index, in one step with their announcements.
     pub(super) fn may_advance_together(&self, view: View, index: LogIndex) -> bool {
+        // A range that was first sent at a later index has missed the routes that have moved on by then.
+        let has_routes_of_index = |it: View| {
+            (it.index == index || it.index > index && self.source.last_replacement() <= index)
+                && !it.defers_withdrawals()
+                && !self.has_nothing_by(it)
+        };
         let mut others = self.holds.ranges.views().filter(|&it| it != view);
-        !self.may_lack_replacement()
-            || others.all(|it| it.index >= index && !it.defers_withdrawals())
+        !self.may_lack_replacement() || others.all(has_routes_of_index)
     }
 
     /// Whether some ranges have yet to reach the target. A refresh needs a target after its request, so it begins once they have.
@@ -74,17 +117,16 @@ impl Lane<'_> {
     fn targets(&self) -> impl Iterator<Item = LogIndex> {
         let views = self.holds.ranges.views();
         let usable = views
-            .filter(|it| it.defers_withdrawals() && it.rules == self.now.rules && !it.is_stale);
+            .filter(|it| it.defers_withdrawals() && self.has_same_decisions(*it) && !it.is_stale);
         usable.map(|it| it.index)
     }
 
     #[inline]
     fn must_keep_order(&self, view: View) -> bool {
-        // A further filter must not wait a whole round for the place of a former one.
-        let may_change_filter = || !view.is_stale && !self.filters.are_all_taken();
         self.may_lack_replacement()
-            && view.rules == self.now.rules
-            && (view.filter == self.now.filter || may_change_filter())
+            && self.has_same_decisions(view)
+            && !self.has_nothing_by(view)
+            && !self.has_nothing_by(self.now)
     }
 
     /// For a view that must keep the order, or defers withdrawals already. `span` begins with one of its ranges.
@@ -92,50 +134,65 @@ impl Lane<'_> {
         let (source, view) = (self.source, past.view);
         let extent_of = |span, scope| source.extent(span, view.complete_at(), scope, most_changes);
         let unordered = |extent: Extent| match view.defers_withdrawals() {
-            true => Next::Completing(extent, past.scope),
+            true => Next::Own(extent, past.scope),
             false => Next::Ordinary(extent.end),
         };
         if view.is_stale && past.scope != Scope::Whole {
             // Its withdrawals would overtake a refresh, and their replacements with it.
             return Next::Waiting;
         }
-        if !self.must_keep_order(view) {
+        if !self.must_keep_order(view) || past.group.is_none() {
             return unordered(extent_of(span, past.scope));
         }
         // Urgent routes lie in one home, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
         if let Some(urgent) = span.within(Span::URGENT) {
             return unordered(extent_of(urgent, past.scope));
         }
-        let scope = match view.is_stale {
-            true => Scope::Whole,
-            false => Scope::Changed,
+        let (extent, scope) = self.first_pages(past, span, most_changes);
+        // New rules and filters wait for no round, as end markers and further filters wait for them.
+        let waiting = |extent: Extent| match (past.scope, scope) {
+            _ if view.is_stale => Next::Waiting,
+            (Scope::Whole, Scope::Whole) => Next::Own(extent, Scope::Held),
+            (Scope::Whole, _) => Next::Untouched(extent.end),
+            _ => Next::Waiting,
         };
-        let mut extent = extent_of(span, scope);
-        if let Some(filtering) = past.filtering.as_ref().filter(|it| it.before.is_some()) {
-            let pages = Span::new(span.start, extent.end);
-            match (source.pages_with(pages, view.complete_at(), &filtering.touched)).first() {
-                Some(page) if page.start == span.start => {
-                    return unordered(extent_of(*page, past.scope));
-                }
-                Some(page) => extent.end = page.start,
-                None => {}
-            }
-        }
-        if view.waits_for(self.holds.ranges.oldest()) {
-            return Next::Waiting;
+        let deferring = |extent, target| match scope {
+            Scope::Whole => Next::Own(extent, Scope::DeferringWhole(target)),
+            _ => Next::Own(extent, Scope::Deferring(target)),
+        };
+        if view.waits_for(self.holds.ranges.oldest())
+            || view.defers_withdrawals() && self.is_in_first_table()
+        {
+            return waiting(extent);
         }
         match source.first_withdrawal(Span::new(span.start, extent.end), view.index) {
-            None if view.defers_withdrawals() => Next::Completing(extent, scope),
+            None if view.defers_withdrawals() => Next::Own(extent, scope),
             None => Next::Ordinary(extent.end),
             Some(page) if page > span.start && !view.defers_withdrawals() => Next::Ordinary(page),
             Some(_) => match self.targets().filter(|&it| it > view.index).min() {
-                Some(target) => Next::Deferring(extent, target),
-                None if self.is_in_mid_round() => Next::Waiting,
+                Some(target) => deferring(extent, target),
+                None if self.is_in_mid_round() || self.is_in_first_table() => waiting(extent),
                 None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
-                    Next::Waiting
+                    waiting(extent)
                 }
-                None => Next::Deferring(extent, self.now.index),
+                None => deferring(extent, self.now.index),
             },
+        }
+    }
+
+    /// As much of a span as suits one step, and whether its unchanged routes may need messages too.
+    fn first_pages(&self, past: &Past, span: Span, most_changes: usize) -> (Extent, Scope) {
+        let from = past.view.complete_at();
+        let extent_of = |span, scope| (self.source.extent(span, from, scope, most_changes), scope);
+        let is_selective = past.scope == Scope::Whole && !past.view.is_stale;
+        let Some(filtering) = past.filtering.as_ref().filter(|_| is_selective) else {
+            return extent_of(span, past.scope);
+        };
+        let pages = Span::new(span.start, extent_of(span, Scope::Changed).0.end);
+        match (self.source.pages_with(pages, from, &filtering.touched)).first() {
+            Some(page) if page.start == span.start => extent_of(*page, Scope::Whole),
+            Some(page) => extent_of(Span::new(span.start, page.start), Scope::Changed),
+            None => extent_of(pages, Scope::Changed),
         }
     }
 }
@@ -183,21 +240,24 @@ impl Pull<'_> {
             Next::Ordinary(end) => {
                 self.step_to_present(lane, past, Span::new(span.start, end), allowed)
             }
-            Next::Deferring(extent, target) => self.step_with_deferral(
-                lane,
-                past,
-                (span.start, extent),
-                Scope::Deferring(target),
-                allowed,
-            ),
-            Next::Completing(extent, scope) => {
+            Next::Own(extent, scope) => {
                 self.step_with_deferral(lane, past, (span.start, extent), scope, allowed)
+            }
+            Next::Untouched(end) => {
+                let spans = lane
+                    .holds
+                    .ranges
+                    .having(past.view, Span::new(span.start, end));
+                let spans = SmallVec::<[Span; 2]>::from_iter(spans);
+                lane.holds
+                    .advance(spans, lane.under_present_rules(past.view));
+                Some(end)
             }
             Next::Waiting => Some(within.end),
         }
     }
 
-    /// A step that defers its withdrawals and goes to a target, or that goes from such a view to the present.
+    /// A step that defers its withdrawals and goes to a target, or that goes from such a view to the present, or keeps its index.
     fn step_with_deferral(
         &mut self,
         lane: &mut Lane<'_>,
@@ -216,9 +276,9 @@ impl Pull<'_> {
             let spans = lane.holds.ranges.having(view, Span::new(start, end));
             let spans = SmallVec::<[Span; 2]>::from_iter(spans);
             // Targets after the last change share one name.
-            let named = match scope {
-                Scope::Deferring(target) => Scope::Deferring(target.min(changed).max(view.index)),
-                other => other,
+            let named = match scope.target() {
+                Some(target) => scope.with_target(target.min(changed).max(view.index)),
+                None => scope,
             };
             let mut step = lane.step(past, (named, past.takers(false)), &spans, changed);
             (step.most_bytes, step.is_near) = (self.pace.step_bytes, false);
@@ -229,11 +289,14 @@ impl Pull<'_> {
             self.tally.is_cut_short |= verdict.is_none();
             match verdict? {
                 Verdict::Cut(at) => end = at,
-                Verdict::Wait(_) => return Some(end),
-                // This node has shed old values, which a standby may still have. Both know the present.
-                shed if !shed.is_exact() && matches!(scope, Scope::Deferring(_)) => {
-                    scope = past.scope
+                inexact if !inexact.is_exact() && scope == Scope::Held => return Some(end),
+                // A path that the target has may be replaced or proven by now, but it never will be as of the target.
+                Verdict::Wait(_) if scope.target().is_some_and(|it| it < lane.now.index) => {
+                    scope = scope.with_target(lane.now.index)
                 }
+                // So may a deferred one. Or this node has shed old values, which a standby may still have. Both know the present.
+                inexact if !inexact.is_exact() && scope.target().is_some() => scope = past.scope,
+                Verdict::Wait(_) => return Some(end),
                 encoded => {
                     let is_sent = self.send(&encoded, step.filtering);
                     assert!(is_sent, "it was encoded for this peer's own filter");
@@ -241,15 +304,20 @@ impl Pull<'_> {
                 }
             }
         };
-        let mut to = lane.now;
-        if let Scope::Deferring(target) = scope {
-            (to.index, to.deferred_from) = (target, view.index);
-            #[cfg(test)]
-            (self.steps.targets_sent).extend(
-                [target]
-                    .into_iter()
-                    .chain(view.is_stale.then_some(view.index)),
-            );
+        let to = match scope.target() {
+            Some(index) => View {
+                index,
+                deferred_from: view.index,
+                ..lane.now
+            },
+            None if scope == Scope::Held => lane.under_present_rules(view),
+            None => lane.now,
+        };
+        #[cfg(test)]
+        if to != lane.now {
+            let is_whole = !matches!(scope, Scope::Deferring(_));
+            let deferred = Some(to.deferred_from).filter(|_| is_whole && to.defers_withdrawals());
+            (self.steps.targets_sent).extend([to.index].into_iter().chain(deferred));
         }
         lane.holds.advance(spans, to);
         Some(end)

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bgp::{Dialect, Family, Key};
-use config::{Config, Group, Location};
+use config::{Config, Group};
 use guard::Quarantine;
 use hashbrown::HashMap;
 
@@ -25,7 +25,13 @@ use self::{
     field::{Field, Offer, Rankings},
 };
 use super::{Accepted, Excerpt, Importer, Outbound, Refusal, inbound::Cause};
-use crate::{Source, facts::RoaState, import::Import, secret::SecretHash};
+use crate::{
+    Source,
+    config_change::{caches, has_other_caches, has_other_routers, may_change_table},
+    facts::RoaState,
+    import::Import,
+    secret::SecretHash,
+};
 
 /// Indexes what there is one of for the old configuration, and one for the new.
 const OLD: usize = 0;
@@ -296,24 +302,6 @@ impl Batch {
     }
 }
 
-/// Whether some prefix may get other paths, or rank them otherwise.
-fn may_change_table(old: &Config, new: &Config) -> bool {
-    let differs = |(was, is): (&Group, &Group)| (was.role, was.families) != (is.role, is.families);
-    old.import_fingerprint() != new.import_fingerprint()
-        || has_other_routers(old, new)
-        || has_other_caches(old, new)
-        || Config::groups_across(old, new).any(differs)
-        || old.peers().any(|(range, _)| new.entry_for(range).is_none())
-        || (new.router.disabled_peers.keys()).any(|&peer| old.peer(peer).is_some())
-}
-
-fn has_other_routers(old: &Config, new: &Config) -> bool {
-    new.locations.iter().any(|is| {
-        let is_same = |was: &Location| (was.id, &was.routers) == (is.id, &is.routers);
-        !is.routers.is_empty() && !old.locations.iter().any(is_same)
-    })
-}
-
 /// Whether `track` grows, or a changed import policy may give routes a tracked next hop.
 fn tracks_other_next_hops(old: &Config, new: &Config) -> bool {
     let sets_one = |(was, is): (&Group, &Group)| {
@@ -322,13 +310,4 @@ fn tracks_other_next_hops(old: &Config, new: &Config) -> bool {
                 || new.tracks() && was.import.next_hops().next().is_some())
     };
     new.tracks_more_than(old) || Config::groups_across(old, new).any(sets_one)
-}
-
-fn caches(config: &Config) -> &[String] {
-    config.rpki.as_ref().map_or(&[], |it| &it.caches)
-}
-
-/// Whether some import policy may be shown the ROAs of another cache.
-fn has_other_caches(old: &Config, new: &Config) -> bool {
-    caches(old) != caches(new) && new.validates()
 }
