@@ -41,4 +41,4 @@ fuzz:
 
 test:
 	@scripts/need.sh test
-	@scripts/test.sh
+	@scripts/checks/suite.py
