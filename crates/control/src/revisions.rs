@@ -4,15 +4,16 @@
 //! they cannot quietly undo a change that came a moment, or a week, before.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::Settings;
-use config::Config;
+use config::{Change, Config, Location};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::authorship::{File, Origin, Undone};
 use crate::history::{Entry, History, Revision};
 
 const LONGEST_COMMENT: usize = 200;
@@ -51,7 +52,11 @@ pub struct Proposal {
     /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_time_s: Option<u64>,
-    /// Overwrite whatever has changed since.
+    /// The file that the text was read from. The text is then refused if it undoes a change that the file has never had.
+    /// It comes in a header, as the author's name does.
+    #[serde(skip)]
+    pub file: Option<File>,
+    /// Overwrite whatever has changed since. Disabled peers stay disabled.
     #[serde(default)]
     pub force: bool,
     /// Roll the change back unless it is confirmed within so many seconds.
@@ -74,6 +79,20 @@ impl Proposal {
     /// Whether it is a compare-and-swap, which any later revision fails.
     pub fn is_exact(&self) -> bool {
         self.if_revision.is_some() && self.if_version.is_none()
+    }
+
+    /// The file that must not undo others' changes.
+    pub fn guarded_file(&self) -> Option<&File> {
+        (self.file.as_ref())
+            .filter(|it| !self.force && !it.may_undo && matches!(self.source, Source::Text(_)))
+    }
+
+    /// Where the change comes from.
+    pub fn origin(&self) -> Origin {
+        match self.source {
+            Source::Text(_) => Origin::of_text(self.file.as_ref()),
+            Source::Version(_) => Origin::Command,
+        }
     }
 
     /// Has it refused only if the configuration is no longer what it was at `revision`.
@@ -131,6 +150,16 @@ pub const USUAL: Terms = Terms::Usual {
     is_rollback: false,
     start_together: false,
 };
+
+/// Who makes a change, and by which means.
+pub struct Authorship {
+    /// None for the cluster itself.
+    pub by: Option<String>,
+    /// A file, a program or a command.
+    pub origin: Origin,
+    /// The peer that `peer disable` names.
+    pub holds: Option<IpAddr>,
+}
 
 /// The configuration in force, parsed once.
 pub struct Running {
@@ -276,6 +305,38 @@ impl Running {
         Ok(())
     }
 
+    /// Refuses a file that would undo these changes.
+    pub fn require_none_undone(&self, undone: &[Undone]) -> Result<(), Refused> {
+        if undone.is_empty() {
+            return Ok(());
+        }
+        Err(Refused::Conflict(format!(
+            "nothing was changed, as this file would undo what was changed elsewhere: {}. Copy that \
+             into the file, or if you mean all that `stratus config diff` shows, add --if-revision {}",
+            Vec::from_iter(undone.iter().map(Undone::to_string)).join("; "),
+            self.history.current(self.version).revision
+        )))
+    }
+
+    /// The peers that `peer disable` keeps down.
+    pub fn held_peers(&self) -> Vec<IpAddr> {
+        let held = self.history.held_peers().into_iter();
+        held.filter(|it| self.config.router.disabled_peers.contains_key(it))
+            .collect()
+    }
+
+    /// Those of them that stay down although `new`, from `source`, does not list them. Besides `peer enable`,
+    /// only a rollback of that very `peer disable`, as the last change, lets one up.
+    pub fn kept_disabled(&self, source: &Source, new: &Config) -> Vec<IpAddr> {
+        let last = || self.history.before_last_change(self.config.text());
+        if matches!(*source, Source::Version(to) if to.is_none() || to == last()) {
+            return Vec::new();
+        }
+        let mut kept = self.held_peers();
+        kept.retain(|it| !new.router.disabled_peers.contains_key(it));
+        kept
+    }
+
     /// Checks a proposal that leads to `new`, and says what kind of change it is.
     pub fn terms(&self, asked: &Proposal, new: &Config) -> Result<Terms, Refused> {
         let from_file = matches!(asked.source, Source::Text(_));
@@ -293,6 +354,9 @@ impl Running {
                 "this would take {} out of the cluster; if that is meant, add --remove-nodes",
                 node.name
             )));
+        }
+        if from_file && !asked.force {
+            require_kept_costs(&self.config, new)?;
         }
         // Other zones give nodes other shares of the work, for which they may lack the memory.
         let is_due = match asked.source {
@@ -338,21 +402,26 @@ impl Running {
         Ok(())
     }
 
-    /// What the log is to hold once `new` has replaced this, and the new revision.
+    /// What the log is to hold once `new`, with its `changes`, has replaced this. Also the new revision, and the last edit.
     pub fn successor(
         &self,
-        new: &Config,
+        (new, changes): (&Config, &[Change]),
         terms: Terms,
         entry: Entry,
-        by: Option<String>,
-    ) -> (Settings, String) {
+        Authorship { by, origin, holds }: Authorship,
+    ) -> (Settings, String, Option<String>) {
         let text = self.config.text();
         let mut history = match text == new.text() {
             true => self.history.after_repeat(self.version, entry),
             false => self.history.after(self.version, text, entry),
         };
         history.note_nodes(&self.config, new);
-        history.by = by;
+        history.by = by.clone();
+        match holds {
+            Some(peer) => history.hold(peer, new),
+            None if origin != Origin::Command => history.note_disabled_by_file(&self.config, new),
+            None => {}
+        }
         match terms {
             Terms::Usual {
                 confirm_within_s,
@@ -368,11 +437,16 @@ impl Running {
             Terms::Forced => {}
         }
         let revision = history.current(self.version + 1).revision;
+        // Whoever asked for the timer may try the same file again.
+        if !history.has_timed_out {
+            history.edits.add(revision.clone(), by, origin, changes);
+        }
+        let last_edit = history.edits.last();
         let settings = Settings {
             history: history.encode(),
             ..node::settings_after(&self.settings, &self.config, new)
         };
-        (settings, revision)
+        (settings, revision, last_edit)
     }
 }
 
@@ -400,6 +474,23 @@ pub fn require_gateways(old: &Config, new: &Config) -> Result<(), Refused> {
         Some(lack) => Err(Refused::Conflict(format!("nothing was changed: {lack}"))),
         None => Ok(()),
     }
+}
+
+fn require_kept_costs(old: &Config, new: &Config) -> Result<(), Refused> {
+    let drops = |is: &&Location| {
+        old.locations
+            .iter()
+            .any(|it| is.drops_costs_for_routers(it))
+    };
+    let table = match new.locations.iter().find(drops) {
+        None => return Ok(()),
+        Some(it) if it.name.is_empty() => "igp".to_owned(),
+        Some(it) => format!("igp.location.{}", it.name),
+    };
+    Err(Refused::Conflict(format!(
+        "[{table}] needs its `costs` and `default_cost` until those of its first `routers` are learned; \
+         add `routers` now, and change the others afterwards, or add --force"
+    )))
 }
 
 fn membership(config: &Config) -> BTreeMap<&str, (SocketAddr, Option<SocketAddr>)> {

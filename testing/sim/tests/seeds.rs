@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use clap::ValueEnum;
-use stratus_sim::{Feature, processors, run, run_all};
+use stratus_sim::{Feature, LONG_SEEDS, processors, run, run_all};
 
 const SEEDS: Range<u64> = 0..2300;
+/// Each takes twice as long.
+const FIRST_LONG_SEEDS: Range<u64> = LONG_SEEDS..LONG_SEEDS + 48;
 
 fn assert_all_pass(seeds: &[u64]) {
     let runs = run_all(seeds, processors(), |_| {});
@@ -20,8 +22,19 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_long_seeds_keep_every_promise() {
+    for feature in Feature::value_variants() {
+        let count = FIRST_LONG_SEEDS.filter(|&it| feature.is_in(it)).count();
+        let is_tried = count >= 5 || SEEDS.contains(&feature.first_seed());
+        assert!(is_tried, "only {count} seeds have {feature:?}");
+    }
+    assert_all_pass(&FIRST_LONG_SEEDS.collect::<Vec<_>>());
+}
+
+#[test]
 fn every_feature_is_tried_with_and_without_every_other() {
-    let features = Feature::value_variants();
+    let mut features = Feature::value_variants().to_vec();
+    features.retain(|it| SEEDS.contains(&it.first_seed()));
     for (&one, &other) in (features.iter()).flat_map(|a| features.iter().map(move |b| (a, b))) {
         let with_one = || SEEDS.filter(|&seed| one.is_in(seed));
         let both = with_one().filter(|&seed| other.is_in(seed)).count();
@@ -42,14 +55,13 @@ fn seeds_that_once_failed_keep_every_promise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..4 {
+    for seed in (0..4).chain([LONG_SEEDS + 2]) {
         assert_eq!(run(seed), run(seed));
     }
 }
 
-/// Bug 1710 is open.
+/// Bug 1710.
 #[test]
-#[should_panic(expected = "broke I1: n2 ACKs 173790 of p1")]
 fn a_former_owner_with_an_old_map_is_silent_after_a_lease() {
     assert_all_pass(&[641000300]);
 }

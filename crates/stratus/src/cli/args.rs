@@ -260,13 +260,13 @@ pub(super) enum Configure {
     },
     /// Say what applying a file would change: the sessions that it resets, and the routes that peers gain and lose
     Diff {
-        /// The configuration
-        file: PathBuf,
+        #[command(flatten)]
+        file: ConfigFile,
     },
     /// Put a file in force on all nodes at once, unless that would overwrite a change that you have not seen
     Apply {
-        /// The configuration
-        file: PathBuf,
+        #[command(flatten)]
+        file: ConfigFile,
         #[command(flatten)]
         options: ChangeOptions,
     },
@@ -300,19 +300,30 @@ pub(super) enum Configure {
     Schema,
 }
 
+#[derive(clap::Args)]
+pub(super) struct ConfigFile {
+    /// The configuration
+    #[arg(value_name = "FILE")]
+    pub(super) path: PathBuf,
+    /// What tells this file from others that are applied to the cluster. Default: its path
+    #[arg(long, env = "STRATUS_FILE_NAME", value_name = "NAME")]
+    pub(super) file_name: Option<String>,
+}
+
 #[derive(Args, Default)]
 pub(super) struct ChangeOptions {
     /// Roll back unless `config confirm` follows within this time, such as 90s or 5m
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     pub(super) confirm_within: Option<u64>,
     /// Refuse if the configuration has changed since this version. Default for a file: the version
-    /// that its last diff or apply noted in FILE.version, or else 1. For a rollback: what this account has seen
+    /// that its last diff or apply noted in FILE.version, or else 1. For a rollback: what this account has seen.
+    /// With this option a file may undo changes that were made elsewhere
     #[arg(long, value_name = "NUMBER")]
     pub(super) if_version: Option<u64>,
     /// The same for a revision from `config history`, which no restore uses again
     #[arg(long, value_name = "REVISION", conflicts_with = "if_version")]
     pub(super) if_revision: Option<String>,
-    /// Overwrite whatever has changed since
+    /// Overwrite whatever has changed since. A peer that `peer disable` has shut down stays so
     #[arg(long, conflicts_with_all = ["if_version", "if_revision"])]
     pub(super) force: bool,
     /// Apply a file even if the table or a peer loses over 10% of its prefixes, and more than ten. Without a number any loss is allowed, and the file is not tried first

@@ -110,7 +110,7 @@ pub(super) fn summary(summary: &Summary) -> String {
     }
     for node in &cluster.last_resorts {
         text += &format!(
-            "Last resort: {node} is drained, but works until another node reaches the peers as well\n"
+            "Last resort: {node} is drained, but works until another node is known to reach the peers as well\n"
         );
     }
     for node in &cluster.non_voters {
@@ -527,6 +527,13 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     for unseen in outcome.overwrites.iter().rev() {
         let (version, comment) = (unseen.version, &unseen.comment);
         diff += &format!("This file may lack version {version}: {comment}\n");
+    }
+    for peer in &outcome.kept_disabled {
+        diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
+    }
+    for undone in &outcome.undoes {
+        let revision = &outcome.revision;
+        diff += &format!("`apply` needs --if-revision {revision}, as it would undo {undone}.\n");
     }
     diff.extend(outcome.effects.as_ref().map(super::answers::effects));
     if let Some(loss) = outcome
