@@ -252,6 +252,7 @@ impl Machine {
             if let Some(peers) = worker.poll_known_peers() {
                 self.disk.known_peers = peers;
             }
+            worker.note_saved_peers(self.disk.known_peers.clone());
         }
     }
 

@@ -236,7 +236,7 @@ impl Script {
         Ok(())
     }
 
-    fn lose_power(&mut self) -> Verdict {
+    pub(super) fn lose_power(&mut self) -> Verdict {
         self.allow_losses();
         let (now, mut nodes) = (self.world.now, self.shuffled_nodes());
         (self.world.checks.kept.iter_mut()).for_each(|it| it.power_lost(now));

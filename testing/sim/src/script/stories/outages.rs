@@ -4,7 +4,7 @@ use cluster::Lane;
 
 use super::{failures, tell};
 use crate::{
-    check::Verdict,
+    check::{Verdict, kept::Kept},
     plan::Plan,
     script::{
         Outage, Script,
@@ -46,6 +46,28 @@ fn a_client_that_stays_away_waits_for_a_source_that_is_cut_off_again() {
         script.cut_off(&[(SOURCE, Conduct::Waits, 0), (CLIENT, Conduct::Waits, 15)])?;
         script.world.run_for(seconds(5))?;
         script.cut_off(&[(SOURCE, Conduct::Waits, 4), (CLIENT, Conduct::Waits, 0)])
+    });
+}
+
+/// Bug 1120.
+#[test]
+fn a_source_whose_first_route_a_client_has_just_read_is_awaited_after_a_loss_of_power() {
+    tell(3, keep_routes, |script| {
+        let world = &mut script.world;
+        (world.sources().into_iter()).try_for_each(|it| world.withdraw_all(it))?;
+        world.run_for(seconds(12))?;
+        world.announce(SOURCE, &world.plan.prefixes.clone())?;
+        script.run_until("a route", |world| !world.peers[CLIENT].table.is_empty())?;
+        let world = &mut script.world;
+        let deferral_time = world.plan.deferral_time.expect("it is set");
+        world.checks.kept = Some(Kept::new(&world.peers, deferral_time, &world.checks.ledger));
+        script.lose_power()?;
+        let last_return = script.world.peers.iter().map(|it| it.away_until).max();
+        (script.world).run_for(
+            last_return
+                .unwrap_or_default()
+                .saturating_sub(script.world.now),
+        )
     });
 }
 
