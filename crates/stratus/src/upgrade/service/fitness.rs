@@ -41,16 +41,20 @@ impl Service {
     /// Both clusters have the same budget, and the one that speaks may use all of it. So on a shared machine
     /// the silent one gets only the rest. The old one holds about as much once it is silent.
     pub(super) async fn require_room_beside_old(&self) -> Result<()> {
-        let (map, config) = self.view().await?;
-        let own = config.node(&self.handle.name).map(|it| it.address.ip());
-        if !matches!(&map.duty, Duty::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own))
-        {
-            return Ok(());
-        }
         let machine_bytes = crate::machine::physical_bytes().map_err(failed)?;
         let resident_bytes = heap::resident_bytes() as usize;
-        lack_of_room(machine_bytes, heap::budget_bytes(), resident_bytes)
-            .map_or(Ok(()), |it| Err(refused(it)))
+        // First, as the view waits for a thread that the copy keeps busy.
+        let Some(lack) = lack_of_room(machine_bytes, heap::budget_bytes(), resident_bytes) else {
+            return Ok(());
+        };
+        let (map, config) = self.view().await?;
+        let own = config.node(&self.handle.name).map(|it| it.address.ip());
+        match &map.duty {
+            Duty::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own) => {
+                Err(refused(lack))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The old cluster only remembers what its peers lack. Here every copy of a session holds that as bytes.
