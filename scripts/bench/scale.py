@@ -12,14 +12,15 @@ from pathlib import Path
 from typing import Any
 
 import machine_speed
-from measure import WORK, measure, report_path
+from measure import CUT_OFF_S, WORK, measure, report_path
 from rows import BYSTANDER, FAULT, P99, TIME
 
 BASELINE = Path(__file__).with_name("scale-baseline.txt")
 ALLOWED_GROWTH = 0.25
 # Costs compare only for the same input.
 SEED = 1
-CUT_OFF_S = 200
+# A part is cut off after twice the time of its baseline, or after this if that is longer.
+LEAST_CUT_OFF_S = 120
 HEADING = "part               result took_s probe_ms cpu_s peers_GB nodes_GB  growth_%     figures"
 COSTS = ("cpu_s", "peers_GB", "nodes_GB")
 UNITS = {TIME: "s", "settled_s": "s settled", P99: "ms", FAULT: "ms fault", BYSTANDER: "ms"}
@@ -52,24 +53,25 @@ PARTS = {
 
 @dataclass(frozen=True)
 class Cost:
-    """What the nodes spent in all phases, and how fast the machine was."""
+    """How long a part took, how fast the machine was, and what the nodes spent in all phases."""
 
+    took_s: float
     probe_ms: float
     cpu_s: float
     peers_gb: float
     nodes_gb: float
 
     @staticmethod
-    def of(report: dict[str, Any], probe_ms: float) -> "Cost":
+    def of(report: dict[str, Any], took_s: float, probe_ms: float) -> "Cost":
         cpu_s, to_peers, between_nodes = (
             sum(phase[field] for phase in report["phases"])
             for field in ["cpu_s", "bytes_to_peers", "bytes_between_nodes"]
         )
-        return Cost(probe_ms, cpu_s, to_peers / 1e9, between_nodes / 1e9)
+        return Cost(took_s, probe_ms, cpu_s, to_peers / 1e9, between_nodes / 1e9)
 
     @staticmethod
     def in_row(row: str) -> "Cost":
-        return Cost(*map(float, row.split()[3:7]))
+        return Cost(*map(float, row.split()[2:7]))
 
     def columns(self) -> str:
         return f"{self.probe_ms:8.0f} {self.cpu_s:5.0f} {self.peers_gb:8.2f} {self.nodes_gb:8.3f}"
@@ -98,7 +100,8 @@ def figures(part: Part, report: dict[str, Any]) -> str:
 
 
 def run_part(name: str, old: Cost | None, probe: machine_speed.Probe, is_recording: bool) -> Outcome:
-    run = measure(PARTS[name].scenario, "stratus", "", SEED, CUT_OFF_S)
+    cut_off_s = max(LEAST_CUT_OFF_S, round(2 * old.took_s)) if old and not is_recording else CUT_OFF_S
+    run = measure(PARTS[name].scenario, "stratus", "", SEED, cut_off_s)
 
     def row(result: str, rest: str) -> str:
         return f"{name:<18} {result:<6} {run.took_s:6} {rest}"
@@ -106,13 +109,13 @@ def run_part(name: str, old: Cost | None, probe: machine_speed.Probe, is_recordi
     if run.verdict != "passed":
         return Outcome(row("FAILED", " ".join(run.verdict.split())[:130]), run.verdict)
     report = json.loads(report_path(run).read_text())
-    cost = Cost.of(report, probe.sample_ms())
+    cost = Cost.of(report, run.took_s, probe.sample_ms())
     growth = cost.growth_over(old) if old else []
     excess = [f"{100 * it:.0f}% more {what}" for what, it in zip(COSTS, growth, strict=False) if it > ALLOWED_GROWTH]
     failure = "" if is_recording else ", ".join(excess) if old else f"{BASELINE.name} has no row for it"
     percents = "/".join(f"{100 * it:+.0f}" for it in growth) or "-"
     rest = f"{cost.columns()}  {percents:<12} {figures(PARTS[name], report)}"
-    return Outcome(row("COSTLY" if failure else "ok", rest), failure)
+    return Outcome(row("ok" if not failure else "COSTLY" if old else "NEW", rest), failure)
 
 
 def main() -> int:

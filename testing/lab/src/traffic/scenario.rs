@@ -286,6 +286,11 @@ impl Scenario {
             scenario.nodes = nodes;
             machines::check(args, &scenario)?;
         }
+        let reconnects = |it: &Phase| it.has(|it| matches!(it, Action::Reconnect { .. }));
+        anyhow::ensure!(
+            scenario.table.sets_per_host == 1 || !scenario.phases.iter().any(reconnects),
+            "`reconnect` needs `sets_per_host = 1`"
+        );
         scenario.choose_faults(args)?;
         Ok(scenario)
     }

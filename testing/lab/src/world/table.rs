@@ -59,6 +59,8 @@ pub(crate) struct TableShape {
     pub(crate) contested: f64,
     /// The share of prefixes that hosts originate, if there are hosts.
     pub(crate) hosts_share: f64,
+    /// How many sets of attributes each host's prefixes have.
+    pub(crate) sets_per_host: usize,
 }
 
 impl Default for TableShape {
@@ -68,6 +70,7 @@ impl Default for TableShape {
             paths: 0,
             contested: 0.1,
             hosts_share: 1.0,
+            sets_per_host: 1,
         }
     }
 }
@@ -193,7 +196,8 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
     let ipv6_count = (shape.prefixes as f64 * IPV6_SHARE) as usize;
     let ipv6_count = ipv6_count.max(shape.prefixes.saturating_sub(MOST_IPV4));
     let mut blocks = Vec::new();
-    let mut hosts = Vec::from_iter(world.peers.iter().filter(|it| it.is_host).map(|it| it.id));
+    let hosts = world.peers.iter().filter(|it| it.is_host).map(|it| it.id);
+    let mut hosts = Vec::from_iter(hosts).repeat(shape.sets_per_host);
     hosts.shuffle(rng);
     let of_hosts = (shape.prefixes as f64 * shape.hosts_share) as usize;
     for (ipv6, count) in [(false, shape.prefixes - ipv6_count), (true, ipv6_count)] {
