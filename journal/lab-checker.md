@@ -52,3 +52,26 @@ The reference agrees with BIRD 2.0.12 on generated ties and on a real dump from 
 - BIRD sends some announcements twice to a client that joins while routes change. The checker says so,
   and `takeover` fails against BIRD for that reason.
 - FRR sends peers their own paths back and adds a MED of 0. The lab allows both, for FRR only.
+
+## A verdict for the carrier's load
+
+At full size `carrier` took 342 s with prototypes that were fast enough. With the released program it never ended, and a run that was cut off left no figures.
+A study measured 85 ns for each advertisement, 58 s of processor time for the ledgers of 50 locations, and 19 s for those of a burst, which the timing then computed again.
+
+- **A run has a time limit,** after which it fails with the figures so far. Limits for each phase would add up to far more than five minutes.
+- **Prompt clients are checked and timed while the slow ones still read.** The last check still replays every client, a fifth more work, because P4 compares all with all.
+  Keeping the prompt clients' cuts for that would hold all 50 locations' cuts in memory at once.
+- **Each location's ledger is computed once,** and threads take locations as they become free. Chunks of 32 had left 14 threads idle in the second round.
+- **Nothing is checked until each prompt client has every source's last route.** A reflector that holds export back is silent while it decides, and the checker had spent 59 s of processor time there.
+- **The replay reads ahead.** It mostly waited for memory, twice for each UPDATE. It now fetches for 64 UPDATEs at once: 76 ns an advertisement became 37, by one profile each of a load with 120 clients.
+  It also uses all cores, and no longer 16. Both together took the load of `rejoin-in-a-crowd` and its second phase from over 135 s to 106, with different builds of the product.
+
+**One run at full size,** with the study's prototypes on a host whose processors waited for 668 s, failed after 286 s with figures for two phases. The prototypes were too slow there:
+prompt clients took 80 s in the cold start, and had a p99 of 12.7 s in the burst. Whether the trickle or the host caused that is not known.
+The checker was slower than hoped. It took about 48 s for the prompt clients' cold start and 31 s for everybody's, and 19 and 15 s in the burst.
+**So a passing run has not been shown to fit the limit of 280 s, and probably does not yet.** Collecting and decoding have not been profiled at this size.
+
+The cold start now has a trickle of changes, and a last phase has readers down to 50 KB/s: a quiet table flatters any cache, and like readers flatter a shared stream.
+
+Across machines, `apart-carrier` lets only a tenth of the clients send routes, since sources stay on the checker's host. With all of them there, it would read 15 Gbit/s.
+Letting partners play scripts was not built: the check of I8 would have to allow for the clocks' error.
