@@ -1,26 +1,17 @@
 #!/bin/bash
-# Builds the last release, and moves live sessions from it to the
-# present one and back, under churn and faults. The lab judges every promise.
+# Builds the last release, and moves live sessions from it to the present one and back, under churn and faults.
+# The lab judges every promise.
 # With the argument `build`, it only builds. That is needed once, and is kept in target/pinned.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 pin=4833e38c08cd860b4b8ca224a7be0a9c0d2edb2b
 old=$PWD/target/pinned/stratus-$pin
 
-if [ ! -x "$old" ]; then
-    if ! git cat-file -e "$pin^{commit}"; then
-        echo "hand-over: SKIPPED, as it needs a clone whose history has commit $pin"
-        exit
-    fi
-    tree=$(mktemp -d)
-    trap 'rm -rf "$tree"' EXIT
-    git archive "$pin" | tar -x -C "$tree"
-    CARGO_TARGET_DIR=$tree/target CARGO_INCREMENTAL=0 CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
-        cargo build --quiet --release --locked -p stratus --manifest-path "$tree/Cargo.toml"
-    install -D "$tree/target/release/stratus" "$old"
+if [ ! -x "$old" ] && ! git cat-file -e "$pin^{commit}"; then
+    echo "hand-over: SKIPPED, as it needs a clone whose history has commit $pin"
+    exit
 fi
-# It was built from an archive, without .git.
-"$old" --version | grep -F "(${pin:0:8})"
+scripts/build-pinned.sh $pin
 [ "${1:-}" != build ] || exit 0
 
 status=0

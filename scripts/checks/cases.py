@@ -31,9 +31,15 @@ class Case:
     def name(self) -> str:
         return f"{self.bug} {self.settings}{self.script}.py{self.arguments}"
 
+    def pinned_builds(self) -> list[Job]:
+        """Of the earlier releases that its settings name."""
+        commits = re.findall(r"target/pinned/stratus-(\w+)", self.settings)
+        return [Job(f"build of {commit[:8]}", f"scripts/build-pinned.sh {commit}") for commit in commits]
+
     def job(self, after: Sequence[str] = (), after_planted: Sequence[str] = ()) -> Job:
         path = f"testing/cases/{self.script}.py"
         settings = 'PATH="$PWD/target/release:$PATH" PYTHONDONTWRITEBYTECODE=1 '
+        after = [*after, *(build.name for build in self.pinned_builds())]
         if "a build with the feature `planted`" in (ROOT / path).read_text():
             settings += 'STRATUS_BIN="$PWD/target/debug/stratus" '
             after = [*after, *after_planted]
@@ -79,10 +85,12 @@ def main(words: set[str]) -> int:
         print(f"The subjects are: {' '.join(subjects())}", file=sys.stderr)
         return 2
     logs = ROOT / os.environ.get("CASE_LOGS", "target/case-logs")
-    queue = Queue([case.job() for case in chosen.values()], logs)
+    builds = {build.name: build for case in chosen.values() for build in case.pinned_builds()}
+    queue = Queue([*builds.values(), *(case.job() for case in chosen.values())], logs)
     counts: Counter[str] = Counter()
     with (logs / "results").open("w") as results:
-        for result in queue.results():
+        # A failed build shows in the cases that need it.
+        for result in (result for result in queue.results() if result.job.name in chosen):
             word, reason = verdict(chosen[result.job.name], result)
             counts[word] += 1
             for file in sys.stdout, results:
