@@ -13,6 +13,7 @@ mod backbone;
 mod bfd;
 mod bgp;
 mod bmp;
+mod by_peer;
 mod bystanders;
 mod capture;
 mod checker;
@@ -100,6 +101,9 @@ struct RunArgs {
     /// Fail if the run is still waiting for the reflector after so long, instead of the scenario's limit
     #[arg(long, value_name = "SECONDS")]
     time_limit: Option<u64>,
+    /// Add to the JSON when each peer got its last UPDATE of each phase, and from which node of Stratus
+    #[arg(long, requires = "json", conflicts_with = "target")]
+    by_peer: bool,
     /// Use this steering instead of the scenario's
     #[arg(long, value_enum)]
     steering: Option<Steering>,

@@ -7,6 +7,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::by_peer::ByPeer;
+
 /// The verdict on one run of one scenario.
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Report {
@@ -131,6 +133,8 @@ pub(crate) struct PhaseReport {
     /// How long the large event lasted, beside which bystanders were timed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) disturbance_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) by_peer: Option<ByPeer>,
     #[serde(flatten)]
     pub(crate) propagation: Option<Propagation>,
     #[serde(flatten)]

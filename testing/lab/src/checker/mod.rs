@@ -210,10 +210,13 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    pub(crate) fn last_update_us(&self) -> Option<u64> {
+    pub(crate) fn last_updates_us(&self) -> impl Iterator<Item = (PeerId, u64)> {
         self.arrivals()
-            .filter_map(|(_, mut times)| times.next())
-            .max()
+            .filter_map(|(peer, mut times)| Some((peer.id, times.next()?)))
+    }
+
+    pub(crate) fn last_update_us(&self) -> Option<u64> {
+        self.last_updates_us().map(|(_, at_us)| at_us).max()
     }
 
     /// When the last UPDATE came that speaks of some prefix for which `counts` holds.

@@ -24,7 +24,8 @@ pub(super) struct Findings {
     pub(super) needless_withdrawals: u64,
     pub(super) sessions_lost: usize,
     pub(super) longest_silence: Duration,
-    pub(super) last_route: Duration,
+    /// For each PE, when its last route came. It ends with the last PE that got one.
+    pub(super) last_routes: Vec<Duration>,
     /// Of all timed changes, and of those that were due in `around_fault`.
     pub(super) delays_us: [Histogram<u64>; 2],
     around_fault: Range<Duration>,
@@ -41,7 +42,7 @@ impl Findings {
             needless_withdrawals: 0,
             sessions_lost: 0,
             longest_silence: Duration::ZERO,
-            last_route: Duration::ZERO,
+            last_routes: Vec::new(),
             delays_us: [(); 2].map(|()| Histogram::new(3).expect("three digits are allowed")),
             around_fault,
             run: Default::default(),
@@ -68,6 +69,14 @@ impl Findings {
         self.run.2 += 1;
     }
 
+    #[inline]
+    fn note_route(&mut self, pe: usize, at: Duration) {
+        if self.last_routes.len() <= pe {
+            self.last_routes.resize(pe + 1, Duration::ZERO);
+        }
+        self.last_routes[pe] = self.last_routes[pe].max(at);
+    }
+
     fn record_run(&mut self) {
         let (due, came, count) = std::mem::take(&mut self.run);
         let kinds = if count == 0 {
@@ -88,7 +97,9 @@ impl Findings {
         self.needless_withdrawals += other.needless_withdrawals;
         self.sessions_lost += other.sessions_lost;
         self.longest_silence = self.longest_silence.max(other.longest_silence);
-        self.last_route = self.last_route.max(other.last_route);
+        for (pe, at) in other.last_routes.into_iter().enumerate() {
+            self.note_route(pe, at);
+        }
         (self.delays_us.iter_mut().zip(other.delays_us)).for_each(|(all, more)| *all += more);
     }
 }
@@ -303,7 +314,8 @@ impl<'a> Judge<'a> {
                 block.name
             )
         };
-        (findings.advertisements, findings.last_route) = (findings.advertisements + 1, now);
+        findings.advertisements += 1;
+        findings.note_route(self.pe, now);
         if read == held {
             *read.map_or(&mut findings.needless_withdrawals, |_| {
                 &mut findings.repeats

@@ -21,6 +21,7 @@ use self::host::{Command, HOLD_TIME_S, Host};
 use self::judge::Findings;
 use self::script::{Action, Script};
 use self::workload::{Shape, Workload};
+use crate::by_peer::{ByPeer, PeerEnd};
 use crate::limits::Limits;
 use crate::reflector::ASN;
 use crate::report::{PhaseReport, Propagation, Report};
@@ -75,6 +76,8 @@ struct Phase {
 
 struct Run<'a> {
     rig: &'a Rig,
+    workload: &'a Workload,
+    reports_by_peer: bool,
     hosts: Vec<Sender<Command<'a>>>,
     /// The nodes of the last fault, in words.
     same: String,
@@ -127,6 +130,8 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
         let threads = Vec::from_iter(mailboxes.into_iter().enumerate().map(start));
         let mut run = Run {
             rig: &rig,
+            workload: &workload,
+            reports_by_peer: args.by_peer,
             hosts,
             same: String::new(),
             report: Report::default(),
@@ -222,13 +227,24 @@ impl<'a> Run<'a> {
         let depositions = || anyhow::Ok(self.rig.counters()?.depositions.iter().sum::<usize>());
         let before = depositions()?;
         let slow_for = Duration::from_secs_f64(phase.slow_seconds);
+        let mut start_us = 0;
         let mut figures = PhaseReport::measure(&phase.name, self.rig, || {
+            start_us = crate::peers::now_us();
             self.await_end(script, slow_for, &faults)
         })?;
         figures.depositions = depositions()? - before;
         figures.lab_cpu_s = (crate::peers::cpu_us() - lab_cpu_us) as f64 / 1e6;
         let findings = self.collect(Command::Finish)?;
-        figures.converged_s = findings.last_route.as_secs_f64();
+        let ends_s = findings.last_routes.iter().map(Duration::as_secs_f64);
+        figures.converged_s = ends_s.clone().fold(0.0, f64::max);
+        if self.reports_by_peer {
+            let addresses = self.workload.pes.iter().map(|pe| pe.address.into());
+            let ends = ends_s.map(|last_update_s| PeerEnd {
+                last_update_s,
+                ..PeerEnd::default()
+            });
+            figures.by_peer = Some(ByPeer::new(self.rig, start_us, None, addresses.zip(ends))?);
+        }
         figures.sessions_lost = findings.sessions_lost;
         figures.longest_silence_s = findings.longest_silence.as_secs_f64();
         figures.propagation = propagation(&findings, action);

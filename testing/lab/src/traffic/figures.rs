@@ -1,8 +1,12 @@
 //! What a phase cost, how long sessions stood still, and how a join went.
 
+use anyhow::{Context, Result};
+
+use super::locations::Ledgers;
 use super::phase::Current;
 use super::scenario::{Action, micros};
 use super::{Run, ideal};
+use crate::by_peer::{ByPeer, PeerEnd};
 use crate::checker::{Evidence, Ledger};
 use crate::peers::Trace;
 use crate::report::{PhaseReport, RelayReport};
@@ -35,6 +39,36 @@ impl Run {
         self.add_pauses(current, evidence, &mut report);
         self.add_join(current, evidence, ledger, &mut report);
         report
+    }
+
+    /// Adds each peer's figures to the phase that was recorded last.
+    pub(super) fn add_peers(&mut self, current: &Current, ledgers: &Ledgers) -> Result<()> {
+        let since_start = |at_us: u64| seconds(at_us.saturating_sub(current.start_us));
+        let mut ends = Vec::from_iter(self.world.peers.iter().map(|_| PeerEnd::default()));
+        for (peer, at_us) in self.evidence(current, ledgers).last_updates_us() {
+            ends[usize::from(peer)].last_update_s = since_start(at_us);
+        }
+        for trace in traces(current) {
+            ends[usize::from(trace.peer)].bytes += trace.update_bytes;
+        }
+        for change in &current.input.changes {
+            ends[usize::from(change.path.source)].routes_sent += change.prefixes.len();
+        }
+        let addresses = self.world.peers.iter().map(|peer| peer.address.into());
+        let acked_us = current
+            .input
+            .changes
+            .iter()
+            .filter_map(|it| it.acked_us)
+            .max();
+        let by_peer = ByPeer::new(
+            &self.testbed.rig,
+            current.start_us,
+            acked_us.map(seconds),
+            addresses.zip(ends),
+        )?;
+        self.report.phases.last_mut().context("no phase")?.by_peer = Some(by_peer);
+        Ok(())
     }
 
     fn costs(&self, current: &Current, last_update_us: Option<u64>) -> PhaseReport {

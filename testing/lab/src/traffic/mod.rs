@@ -55,6 +55,7 @@ struct Run {
     joined: BTreeSet<PeerId>,
     /// Whether a phase that has lost sessions still waits for them to return.
     keep_going: bool,
+    reports_by_peer: bool,
     scripts_written: u32,
     /// The peers whose sessions, and no others, `config diff` has said will end in this phase.
     listed_resets: Option<BTreeSet<IpAddr>>,
@@ -140,6 +141,7 @@ impl Run {
             growth: Default::default(),
             joined: BTreeSet::new(),
             keep_going: scenario.keep_going,
+            reports_by_peer: args.by_peer,
             scripts_written: 0,
             listed_resets: None,
             report: Report {
