@@ -58,8 +58,21 @@ We changed these things in the prototype:
 - **The withdrawals follow in the same pull,** if there is room. Otherwise a quick peer was never level while routes kept moving, and so never got back to the shared output.
 - **A refresh keeps the order.** Without that, a slow client had 1,584 gaps in 152,050 MAC moves, where 4833e38c had none (one run each). It sends deferred routes again, so that EoRR takes none away, and EoRR waits for their withdrawals.
   It begins only once the round under way has reached its target: with a second target in mid-round, the search found a gap at once.
-- **So does a change of memberships,** in the pages that have never had one of the changed targets.
 - **The table of hashes grows with the routes,** to 6 MiB at most. The index of siblings took 13 to 30 bytes for each target of each MAC.
+
+## First tables, memberships and policies
+
+A tester added these ([bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md)). A view still has one set of rules and one filter.
+
+- **No round begins inside a first table.** An unsent range goes to the present, so it could miss the routes of a target. The sent pages that have withdrawals wait.
+  Only replacements from during the session count: the table of hashes finds an older one for nearly every withdrawal, and none would ever overtake a first table.
+  The search then found that a link of shared output may not take a later range to have the routes of an earlier index, as that range may have been first sent.
+- **A new filter or policy applies to deferred routes as to any other,** as a refresh does. A range that waits for its round takes the new ones in place, so end markers and further filters do not wait.
+- **A new policy may hide a route that was gone when it came into force, but neither reveal nor edit it.** The encoder compares both policies in the pages that changed between the view and that moment. A page that fails goes to the present, unordered.
+
+[The first attempt](../experiments/new-rules-for-past-routes.patch) lacked the last rule. It had no gap under any export policy, in 300 seeds and in one run of `POLICY=1 routes_keep_moving.py`.
+But a change must follow all input that was acknowledged before it. An operator who withdraws a route and then lifts its filter would have had a slow client sent that route. We found that by reading, as no test had looked.
+It also sent each dead route again, so withdrawn routes stayed for a median of 15.5 s, and 22.6 s at worst.
 
 ## What it costs
 
@@ -79,9 +92,12 @@ While the rule is on, a change in a page with withdrawals does not overtake the 
 
 ## What it does not order
 
-- **A first table, the round after a change of the configuration, and the pages that a change of memberships touches:** [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
+- **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes: [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
+- **A replacement that the peer was not due when it arrived,** as it had no session or no such membership yet.
 - **A peer whose old values were shed,** or that is served by a node which skipped part of the log.
 - **The log itself.** A VPN prefix's shard depends on its route distinguisher, so the withdrawal can be decided first. That showed in a failover. On overloaded cores a prompt client also had 100 gaps without one, in three of five runs of about 200,000 moves, and 500 in two runs with hand-overs.
   A trace of four of those five found withdrawals ahead of their replacements in the log each time. On quieter cores, five runs had no gap.
   [Sharding by the prefix alone](../experiments/vpn-shards-by-prefix.patch) had no gap in four runs with kills, which proves the cause. But it puts the default routes of all VRFs into one shard, and spreads each UPDATE over all shards.
   Routes with different route distinguishers are distinct (RFC 4364 section 4.1), and RFC 4271 orders no two prefixes.
+  A second reader does not take this for a proved limit. Nothing orders two shards, so any delay of one owner can show it. A withdrawal could wait until every shard has decided the input that its barrier brought.
+  Each VPN withdrawal would then wait for the slowest owner and for every failover. That was not built or measured.

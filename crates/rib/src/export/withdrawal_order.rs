@@ -10,7 +10,8 @@
 //! Such steps are seldom shared, so the rule applies only while the peer may lack a replacement (`loc_rib::replacements`).
 //!
 //! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh, new export rules
-//! and a new filter apply to those routes as to any other. Import rules cannot be applied to the past, so new ones end the order.
+//! and a new filter apply to those routes as to any other. But a configuration follows all input from before it. So it may not
+//! reveal or edit a route that was gone when it came into force. A page in which it might do so goes to the present at once.
 //!
 //! A range that has been sent nothing goes to the present. So no round begins until a first table is complete.
 
@@ -90,9 +91,19 @@ impl Lane<'_> {
         self.holds.ranges.views().any(|it| self.has_nothing_by(it))
     }
 
-    /// Whether the decisions since a view may be exported by the present rules.
-    fn has_same_decisions(&self, view: View) -> bool {
-        view.rules == self.now.rules || view.rules.oldest >= self.same_decisions_since.0
+    /// Whether some pages have changed between a view and the moment when the present rules came into force.
+    fn predates_rules(&self, view: View, pages: Span) -> bool {
+        let [since_view, since_rules] = [view.complete_at(), self.last_change.in_force_by];
+        since_view < since_rules
+            && self.source.changes_in(pages, since_view)
+                > self.source.changes_in(pages, since_rules)
+    }
+
+    /// Whether the encoder can tell that the present rules and filter add nothing to routes which predate the rules.
+    fn can_compare(&self, view: View) -> bool {
+        let has_same_import = view.rules == self.now.rules
+            || view.rules.oldest >= self.last_change.same_decisions_since.0;
+        has_same_import && view.filter == self.now.filter
     }
 
     /// Whether all ranges of a view may be sent their withdrawals up to an index, in one step with their announcements.
@@ -116,17 +127,13 @@ impl Lane<'_> {
     /// The indexes at which ranges defer withdrawals, and to which others may follow them.
     fn targets(&self) -> impl Iterator<Item = LogIndex> {
         let views = self.holds.ranges.views();
-        let usable = views
-            .filter(|it| it.defers_withdrawals() && self.has_same_decisions(*it) && !it.is_stale);
+        let usable = views.filter(|it| it.defers_withdrawals() && !it.is_stale);
         usable.map(|it| it.index)
     }
 
     #[inline]
     fn must_keep_order(&self, view: View) -> bool {
-        self.may_lack_replacement()
-            && self.has_same_decisions(view)
-            && !self.has_nothing_by(view)
-            && !self.has_nothing_by(self.now)
+        self.may_lack_replacement() && !self.has_nothing_by(view) && !self.has_nothing_by(self.now)
     }
 
     /// For a view that must keep the order, or defers withdrawals already. `span` begins with one of its ranges.
@@ -149,6 +156,11 @@ impl Lane<'_> {
             return unordered(extent_of(urgent, past.scope));
         }
         let (extent, scope) = self.first_pages(past, span, most_changes);
+        let pages = Span::new(span.start, extent.end);
+        let is_compared = scope == Scope::Whole || view.rules != self.now.rules;
+        if is_compared && !self.can_compare(view) && self.predates_rules(view, pages) {
+            return unordered(extent_of(pages, past.scope));
+        }
         // New rules and filters wait for no round, as end markers and further filters wait for them.
         let waiting = |extent: Extent| match (past.scope, scope) {
             _ if view.is_stale => Next::Waiting,
@@ -165,7 +177,7 @@ impl Lane<'_> {
         {
             return waiting(extent);
         }
-        match source.first_withdrawal(Span::new(span.start, extent.end), view.index) {
+        match source.first_withdrawal(pages, view.index) {
             None if view.defers_withdrawals() => Next::Own(extent, scope),
             None => Next::Ordinary(extent.end),
             Some(page) if page > span.start && !view.defers_withdrawals() => Next::Ordinary(page),
@@ -282,6 +294,9 @@ impl Pull<'_> {
             };
             let mut step = lane.step(past, (named, past.takers(false)), &spans, changed);
             (step.most_bytes, step.is_near) = (self.pace.step_bytes, false);
+            step.name.predates_rules = matches!(scope, Scope::DeferringWhole(_) | Scope::Held)
+                && step.name.before != Some(step.name.after)
+                && lane.predates_rules(view, step.name.span);
             let mut verdict = self.steps.cached(&step);
             if verdict.is_none() && allowed.may_encode {
                 verdict = self.steps.encode(&step, allowed.work);
@@ -289,13 +304,16 @@ impl Pull<'_> {
             self.tally.is_cut_short |= verdict.is_none();
             match verdict? {
                 Verdict::Cut(at) => end = at,
-                inexact if !inexact.is_exact() && scope == Scope::Held => return Some(end),
                 // A path that the target has may be replaced or proven by now, but it never will be as of the target.
                 Verdict::Wait(_) if scope.target().is_some_and(|it| it < lane.now.index) => {
                     scope = scope.with_target(lane.now.index)
                 }
                 // So may a deferred one. Or this node has shed old values, which a standby may still have. Both know the present.
-                inexact if !inexact.is_exact() && scope.target().is_some() => scope = past.scope,
+                inexact
+                    if !inexact.is_exact() && !matches!(scope, Scope::Changed | Scope::Whole) =>
+                {
+                    scope = past.scope
+                }
                 Verdict::Wait(_) => return Some(end),
                 encoded => {
                     let is_sent = self.send(&encoded, step.filtering);
