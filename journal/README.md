@@ -64,6 +64,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How does the Loc-RIB know what a route was, and what does that cost? | [loc-rib-views](loc-rib-views.md) |
 | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
 | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |
+| How does a moved VPN route arrive before its withdrawal? | [withdrawal-order](withdrawal-order.md) |
 | Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md) |
 | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md) |
@@ -79,6 +80,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md) |
 | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
 | Why was a join slow while routes changed? | [joins-under-change](joins-under-change.md) |
+| What bounds the work for thousands of clients that are behind, and why was a joiner slow beside them? | [ranges-in-a-crowd](ranges-in-a-crowd.md) |
 | Where does the processor time of a flap or a burst go? | [flap-cost](flap-cost.md), [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
 
 ## Cluster
@@ -99,10 +101,12 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What keeps a removed node's key from forging a configuration? | [secret-after-removal](secret-after-removal.md) |
 | How do sessions move to a release with another protocol? | [upgrade](upgrade.md) |
 | Who decides that a node may stop, and how do survivors go on? | [maintenance](maintenance.md) |
+| How does a drain show that the peers are heard without the node? | [peer-check](peer-check.md) |
 | How does a configuration of 50 MB reach every node? | [long-configuration](long-configuration.md) |
 | How does `config diff` know which sessions will end? | [sessions-at-risk](sessions-at-risk.md) |
 | Who may link, ask and change? | [access](access.md) |
 | When can a rollback be promised? | [rollbacks](rollbacks.md) |
+| How do several authors share one configuration? | [several-authors](several-authors.md) |
 
 ## Program
 
@@ -130,8 +134,10 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
 | What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md), [end-of-rib-waits](end-of-rib-waits.md) |
 | When may End-of-RIB be sent? | [end-of-rib-waits](end-of-rib-waits.md) |
+| Why does a peer's first route wait? | [first-route-waits-for-disks](first-route-waits-for-disks.md) |
 | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
 | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
+| What becomes of a path whose next hop BGP-LS has lost? | [unreachable-next-hops](unreachable-next-hops.md) |
 | How does a BMP collector see one router, and stay right? | [bmp](bmp.md) |
 
 ## Evidence
@@ -147,9 +153,10 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why do the simulator and the lab share a reference? | [one-reference](one-reference.md) |
 | How are deaths, floods and far links timed? | [bystanders](bystanders.md), [lab-relay](lab-relay.md) |
 | What keeps an old bug from coming back, and does each attack bite? | [tests-that-bite](tests-that-bite.md) |
+| How does `make test` share the machine? | [quick-test](quick-test.md) |
 | How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md), [their figures](figures-from-separate-machines.md), [own-hardware](own-hardware.md) |
 | What does an hour of faults do? | [chaos](chaos.md) |
-| How are the figures taken, and against what? | [measuring](measuring.md), [first-version](first-version.md) |
+| How are the figures taken, and against what? | [measuring](measuring.md), [full-sizes](full-sizes.md), [first-version](first-version.md) |
 | What can grow, how far, and who pays? | [bounds](bounds.md) |
 | Which test guards each old defect? | [defects](defects.md) |
 | Which bugs are mended or open, and what did the fixes cost? | [bugs](bugs.md), [cost-of-the-fixes](cost-of-the-fixes.md), [cost-of-exact-export](cost-of-exact-export.md), [cost-of-protocol-17](cost-of-protocol-17.md), [checks-of-protocol-17](checks-of-protocol-17.md), [cost-of-protocol-18](cost-of-protocol-18.md), [checks-of-protocol-18](checks-of-protocol-18.md), [changed-tests](changed-tests.md) |

@@ -1,7 +1,7 @@
 # The bugs
 
 Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest up to 881 were found while mending these.
-Bugs 900 to 1130 were found at 2595a5b0, and later ones by testers of those fixes.
+Bugs 900 to 1130 were found at 2595a5b0, those up to 1710 by testers of their fixes, and later ones at 4833e38c or since.
 Each file says how the bug showed, its cause, its fix, its test and its cost, and what a second reader tried against the fix. Some fixes were only read.
 [The cases](../testing/cases) reproduce them on real processes, and [the known issues](../README.md#known-issues) describe the open ones.
 
@@ -440,7 +440,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 431 | [a rollback forgot its dry run just after an upgrade, and across a restore](bugs/bug-431-dry-run-before-the-id-is-forgotten.md) | mended |
 | 432 | [a file that removes one node and adds another in a new zone passes the memory check](bugs/bug-432-swap-into-a-new-zone.md) | mended |
 | 433 | [when the service address changes, a peer that has anything left to read gets no Cease](bugs/bug-433-new-address-loses-the-cease.md) | **open in part** |
-| 434 | [the only rack that gets the peers' packets can be drained, if no probe sees the others' fault](bugs/bug-434-drain-to-racks-on-trial.md) | **open in part** |
+| 434 | [the only rack that gets the peers' packets can be drained, if no probe sees the others' fault](bugs/bug-434-drain-to-racks-on-trial.md) | mended |
 | 435 | [one change of export policy took nodes past their budget, if many slow clients waited for End-of-RIB](bugs/bug-435-reviews-pass-the-budget.md) | mended |
 | 436 | [after one change of both import and export, End-of-RIB lacked routes that the new rules allow](bugs/bug-436-end-of-rib-follows-old-version.md) | mended |
 | 437 | [an end marker does not wait for very many prefixes whose best paths are quarantined](bugs/bug-437-marker-precedes-many-quarantined.md) | mended |
@@ -562,12 +562,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 909 | [one PE's hidden membership took another's away](bugs/bug-909-hidden-membership.md) | mended |
 | 910 | [an SR policy from eBGP lost its path, and replaced a good one](bugs/bug-910-sr-policy-without-a-path.md) | mended |
 | 911 | [a VPN route whose second label was under 48 could not be withdrawn](bugs/bug-911-ambiguous-stack-leaves-a-dead-route.md) | mended |
-| 912 | [a label without its bottom-of-stack bit made a default route](bugs/bug-912-label-without-bottom-bit.md) | **open** |
-| 913 | [a route that moves to another PE is withdrawn from a slow client first](bugs/bug-913-moved-route-is-withdrawn-first.md) | **open** |
+| 912 | [a label without its bottom-of-stack bit made a default route](bugs/bug-912-label-without-bottom-bit.md) | mended |
+| 913 | [a route that moves to another PE is withdrawn from a slow client first](bugs/bug-913-moved-route-is-withdrawn-first.md) | **open in part** |
 | 914 | [a first table holds up the changes of other families](bugs/bug-914-first-table-holds-up-other-families.md) | mended |
 | 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | mended |
 | 916 | [the withdrawal of an old VPLS block took the new one away](bugs/bug-916-old-vpls-block.md) | mended |
-| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | **open** |
+| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | mended for flowspec; **open** for EVPN |
 | 918 | [the originated default route lacks ONLY_TO_CUSTOMER](bugs/bug-918-originated-default-lacks-otc.md) | mended |
 | 919 | [a router was sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | mended |
 | 920 | [a membership that import rejects still brings routes](bugs/bug-920-rejected-membership-counts.md) | not a bug |
@@ -642,7 +642,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 989 | [a mistake elsewhere in the file cost a node its second address](bugs/bug-989-mistake-drops-the-second-path.md) | mended |
 | 990 | [sessions moved to a cluster without ROAs](bugs/bug-990-hand-over-without-roas.md) | mended |
 | 991 | [going back revived the IGP costs of the first hand-over](bugs/bug-991-going-back-revives-old-igp-costs.md) | mended |
-| 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | **open** |
+| 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | mended |
 | 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | **open in part** |
 | 994 | [slow disks stretched a hand-over's pause to 20 s](bugs/bug-994-slow-disks-outlast-the-pause.md) | mended |
 | 995 | [the new cluster waited 5 s for one frozen node of the old](bugs/bug-995-lost-machine-delays-the-takeover.md) | mended |
@@ -737,17 +737,17 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1102 | [a fifth filter of route targets waits for the whole first table](bugs/bug-1102-fifth-filter-waits.md) | mended |
 | 1103 | [discarded communities kept a dead route best](bugs/bug-1103-discarded-communities-keep-a-dead-route-best.md) | mended |
 | 1104 | [a deferral froze a surviving session](bugs/bug-1104-deferral-freezes-a-surviving-session.md) | mended |
-| 1110 | [a feed that was withdrawn on a live session froze half a topology](bugs/bug-1110-withdrawn-feed-freezes-half-an-igp.md) | **open** |
+| 1110 | [a feed that was withdrawn on a live session froze half a topology](bugs/bug-1110-withdrawn-feed-freezes-half-an-igp.md) | mended |
 | 1111 | [new ROAs had no effect for 32 s after an outage](bugs/bug-1111-outage-puts-new-roas-off.md) | mended |
 | 1112 | [ROAs expired before the backup cache was tried](bugs/bug-1112-roas-expire-beside-a-working-cache.md) | mended |
 | 1113 | [a collector lost the routes of a peer that returned without ADD-PATH](bugs/bug-1113-bmp-loses-routes-when-path-ids-go.md) | mended |
-| 1114 | [long-lived stale BGP-LS routes kept a dead PE in use](bugs/bug-1114-stale-topology-keeps-a-dead-pe.md) | **open** |
+| 1114 | [long-lived stale BGP-LS routes kept a dead PE in use](bugs/bug-1114-stale-topology-keeps-a-dead-pe.md) | mended |
 | 1115 | [an idle collector that rebooted still counted as up](bugs/bug-1115-rebooted-collector.md) | mended |
 | 1116 | [an early Cease dropped stale routes](bugs/bug-1116-early-cease-drops-stale-routes.md) | mended |
 | 1117 | [producers that ended in turn left half an IGP](bugs/bug-1117-feeds-that-end-in-turn.md) | mended |
 | 1118 | [the cluster's own outage counted as a producer's quiet](bugs/bug-1118-outage-passes-for-a-whole-igp.md) | mended |
 | 1119 | [a reconnection forgot that BFD was up](bugs/bug-1119-reconnection-forgets-that-bfd-was-up.md) | mended |
-| 1120 | [a loss of power forgot a new source](bugs/bug-1120-power-loss-forgets-a-new-source.md) | **open** |
+| 1120 | [a loss of power forgot a new source](bugs/bug-1120-power-loss-forgets-a-new-source.md) | **open in part** |
 | 1121 | [a restore on spare machines went ahead beside the running cluster](bugs/bug-1121-restore-elsewhere-ignores-the-running-cluster.md) | mended |
 | 1122 | [a mistake outside `[cluster]` kept a cluster of one down](bugs/bug-1122-mistake-hides-the-cluster-table.md) | mended |
 | 1123 | [a clock at 1970 kept the cluster from forming](bugs/bug-1123-clock-at-1970.md) | mended |
@@ -838,7 +838,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1281 | [a shadow that was restored with an expired change never served](bugs/bug-1281-expired-change-on-a-shadow.md) | mended |
 | 1300 | [a burst of new routes waits for its turn in a slow first table](bugs/bug-1300-new-routes-wait-for-a-slow-table.md) | **open** |
 | 1310 | [`upgrade force` woke a cluster beside one that served](bugs/bug-1310-force-beside-a-serving-cluster.md) | mended |
-| 1320 | [# Open: bug 1320, one bystander's hold timer expires during the growth attack](bugs/bug-1320-silent-session-under-growth.md) | **open** |
+| 1320 | [one bystander's hold timer expires during the growth attack](bugs/bug-1320-silent-session-under-growth.md) | **open** |
 | 1325 | [an imported subtraction stopped at 0, where BIRD's wraps around](bugs/bug-1325-bird-wraps-around.md) | mended |
 | 1330 | [saved ROAs let an invalid route out](bugs/bug-1330-saved-roas-let-an-invalid-route-out.md) | mended |
 | 1331 | [partial costs passed the loss guard](bugs/bug-1331-partial-costs-pass-the-loss-guard.md) | mended |
@@ -846,12 +846,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1333 | [a flapping producer kept a dead site in use](bugs/bug-1333-flapping-producer-keeps-a-dead-site.md) | mended |
 | 1334 | [the dead root of a large site froze the costs for good](bugs/bug-1334-dead-root-of-a-large-site.md) | mended |
 | 1335 | [without graceful restart, no producer was awaited](bugs/bug-1335-restart-awaits-no-plain-producer.md) | mended |
-| 1336 | [areas of one or two routers left with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | **open** |
+| 1336 | [areas of one or two routers left with their producers](bugs/bug-1336-small-areas-leave-with-their-producers.md) | mended |
 | 1337 | [the manual's advice did not keep GoBGP from crashing](bugs/bug-1337-gobgp-crashes-despite-the-advice.md) | mended |
 | 1338 | [discarding the BGP-LS attribute passed the loss guard](bugs/bug-1338-stripped-metrics-pass-the-loss-guard.md) | mended |
 | 1339 | [partial costs replaced kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | mended |
 | 1340 | [a second lost producer got only the rest of the first one's time](bugs/bug-1340-second-lost-feed-gets-no-wait.md) | mended |
-| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | **open** |
+| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | mended with LLGR; otherwise **open** |
 | 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | mended |
 | 1347 | [a growing feed held a rebooted router](bugs/bug-1347-growing-feed-holds-a-rebooted-router.md) | mended |
 | 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | mended |
@@ -908,14 +908,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1453 | [a rollback brought back old second addresses](bugs/bug-1453-rollback-brings-old-second-addresses.md) | mended |
 | 1454 | [a bench's disk brought its ROAs](bugs/bug-1454-bench-disk-brings-its-roas.md) | mended |
 | 1455 | [a failed `apply` was in force on nearly full disks](bugs/bug-1455-failed-apply-is-in-force-on-nearly-full-disks.md) | mended |
-| 1456 | [a hung node loses events silently](bugs/bug-1456-hung-node-loses-events-silently.md) | **open** |
+| 1456 | [a hung node loses events silently](bugs/bug-1456-hung-node-loses-events-silently.md) | mended |
 | 1457 | [a takeover applies a new `tcp_mss`](bugs/bug-1457-takeover-applies-a-new-tcp-mss.md) | mended |
 | 1458 | [the preview missed a like path](bugs/bug-1458-preview-misses-a-like-path.md) | mended |
 | 1459 | [a broken password showed its tail](bugs/bug-1459-broken-password-shows-its-tail.md) | mended |
 | 1460 | [names reached the terminal raw](bugs/bug-1460-names-reach-the-terminal-raw.md) | mended |
 | 1461 | [a cut of the segment with peers on both sides ended one side's sessions](bugs/bug-1461-trunk-cut-with-peers-on-both-sides.md) | **open** |
 | 1462 | [a restore believes an outdated file](bugs/bug-1462-restore-believes-an-outdated-file.md) | mended |
-| 1470 | [the wait for ROAs holds other changes back](bugs/bug-1470-roas-hold-other-changes-back.md) | **open** |
+| 1470 | [the wait for ROAs holds other changes back](bugs/bug-1470-roas-hold-other-changes-back.md) | mended |
 | 1490 | [0 switched an option of BIRD on](bugs/bug-1490-imported-zero-switches-an-option-on.md) | mended |
 | 1491 | [`compare` is blind to an EVPN gateway](bugs/bug-1491-compare-is-blind-to-an-evpn-gateway.md) | mended |
 | 1492 | [`compare` was blind to routes that Stratus refuses](bugs/bug-1492-compare-is-blind-to-routes-that-stratus-refuses.md) | mended |
@@ -936,7 +936,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1510 | [a restarting client's End-of-RIB outran the table](bugs/bug-1510-excused-client-outruns-the-table.md) | mended |
 | 1511 | [a former home still came before a sibling with the same lowest target](bugs/bug-1511-former-home-beats-a-sibling.md) | mended |
 | 1512 | [a burst of 200 waited for a slow table, although one of 600 did not](bugs/bug-1512-smaller-burst-waits.md) | mended |
-| 1513 | [a source that was shut down keeps its routes](bugs/bug-1513-shut-down-source-keeps-its-routes.md) | **open** |
+| 1513 | [a source that was shut down keeps its routes](bugs/bug-1513-shut-down-source-keeps-its-routes.md) | mended |
 | 1514 | [a burst from before a session took half of its ranges](bugs/bug-1514-old-burst-takes-ranges.md) | mended |
 | 1515 | [a failover loses the deadline of BFD that was up](bugs/bug-1515-failover-loses-the-bfd-deadline.md) | mended |
 | 1520 | [a version with a suffix opened eBGP](bugs/bug-1520-imported-git-version-opens-ebgp.md) | mended |
@@ -953,21 +953,21 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1531 | [a rollback brought back the old site's pin](bugs/bug-1531-rollback-brings-the-old-sites-pin.md) | mended |
 | 1532 | [a broken password with a quote showed its tail](bugs/bug-1532-broken-password-with-a-quote-shows-its-tail.md) | mended |
 | 1540 | [a redirect outlived a node's dead port](bugs/bug-1540-redirect-outlives-a-dead-port.md) | mended |
-| 1541 | [a drained node that alone passes TCP is no last resort](bugs/bug-1541-drained-node-alone-passes-tcp.md) | **open** |
-| 1542 | [under `routed`, a drained node whose rack alone reaches the spine is no last resort](bugs/bug-1542-drained-rack-is-the-only-way.md) | **open** |
+| 1541 | [a drained node that alone passes TCP is no last resort](bugs/bug-1541-drained-node-alone-passes-tcp.md) | mended |
+| 1542 | [under `routed`, a drained node whose rack alone reaches the spine is no last resort](bugs/bug-1542-drained-rack-is-the-only-way.md) | mended |
 | 1550 | [a replaced passive peer was dialled late](bugs/bug-1550-replaced-passive-peer-is-dialled-late.md) | mended |
 | 1560 | [four closings for memory left a range open](bugs/bug-1560-range-stays-open.md) | mended |
 | 1561 | [the transit with the best paths was closed for growth when it reconnected with the same table](bugs/bug-1561-best-transit-is-closed-on-return.md) | mended |
 | 1562 | [in `routed` mode, a node's death stopped the remedy for a small MTU](bugs/bug-1562-nudges-hide-a-small-mtu.md) | mended |
 | 1563 | [a leak that has ended keeps a fifth of route memory, and an honest transit is closed for it](bugs/bug-1563-ended-leak-keeps-its-memory.md) | **open** |
 | 1564 | [the manual promised 3,000 sessions with 1,024 MiB, and three nodes admit fewer](bugs/bug-1564-session-limit-rounded-up.md) | mended |
-| 1580 | [a restarting client outran a table beside another source](bugs/bug-1580-restarting-client-outruns-a-table.md) | **open** |
+| 1580 | [a restarting client outran a table beside another source](bugs/bug-1580-restarting-client-outruns-a-table.md) | **open in part** |
 | 1581 | [a cache of RTR version 0 made routes flap](bugs/bug-1581-version-0-cache-flaps-routes.md) | mended |
-| 1582 | [a VPN route that flapped joined another VPN's position](bugs/bug-1582-flapped-vpn-route.md) | **open** |
+| 1582 | [a VPN route that flapped joined another VPN's position](bugs/bug-1582-flapped-vpn-route.md) | mended |
 | 1583 | [an old AdminDown excused a dead router](bugs/bug-1583-old-admin-down-excuses-a-dead-router.md) | mended |
 | 1584 | [one feed's graceful restart closed another, which was idle](bugs/bug-1584-restart-closes-an-idle-feed.md) | mended |
 | 1585 | [late ROAs let routes go before they were validated](bugs/bug-1585-late-roas-release-routes-before-validation.md) | mended |
-| 1586 | [a death beside new `routers` sent the far exit](bugs/bug-1586-death-beside-new-routers.md) | **open** |
+| 1586 | [a death beside new `routers` sent the far exit](bugs/bug-1586-death-beside-new-routers.md) | **open in part** |
 | 1587 | [a node's return paused a peer that added few routes](bugs/bug-1587-rejoin-pauses-a-bystander.md) | mended |
 | 1588 | [one node's old list of producers withdrew an area](bugs/bug-1588-old-list-of-producers-withdraws-an-area.md) | mended |
 | 1589 | [a feed that restarted gracefully with the same table was closed for growth](bugs/bug-1589-graceful-restart-counts-as-growth.md) | mended |
@@ -993,7 +993,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1660 | [a graceful restart still counts as growth if each attribute set's routes come far apart](bugs/bug-1660-scattered-restart-counts-as-growth.md) | **open** |
 | 1670 | [an announcement in another VLAN kept the cluster down](bugs/bug-1670-other-vlan-keeps-the-cluster-down.md) | mended |
 | 1671 | [a waiting node blamed its own cluster](bugs/bug-1671-waiting-node-blames-its-own-cluster.md) | mended |
-| 1672 | [images form a cluster before their port is up](bugs/bug-1672-images-form-before-their-port-is-up.md) | **open** |
+| 1672 | [images form a cluster before their port is up](bugs/bug-1672-images-form-before-their-port-is-up.md) | **open in part** |
 | 1673 | [a restore dropped a second address that was added later](bugs/bug-1673-restore-drops-a-later-second-address.md) | mended |
 | 1674 | [a node that came back had its sessions' ends told twice](bugs/bug-1674-returned-node-has-ends-told-twice.md) | mended |
 | 1675 | [an IPv4 `network` did not end an IPv6 family](bugs/bug-1675-ipv4-network-keeps-the-ipv6-family.md) | mended |
@@ -1004,6 +1004,36 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1691 | [past seven eighths, an idle feed pays for a newcomer's few routes](bugs/bug-1691-idle-feed-pays-for-a-newcomer.md) | **open** |
 | 1692 | [paused peers still took a node past its budget](bugs/bug-1692-paused-growers-pass-the-budget.md) | mended |
 | 1701 | [`import` stayed in a VPN family where FRR leaves it](bugs/bug-1701-maximum-paths-keeps-the-imported-family.md) | mended |
-| 1710 | [a former owner with an old map repeats old ACKs after a lease](bugs/bug-1710-former-owner-repeats-old-acks.md) | **open** |
+| 1710 | [a former owner with an old map repeats old ACKs after a lease](bugs/bug-1710-former-owner-repeats-old-acks.md) | mended |
+| 1770 | [a prompt PE was sent a moved MAC's withdrawal first](bugs/bug-1770-prompt-pe-gets-a-macs-withdrawal-first.md) | mended |
+| 1780 | [thousands of clients that each originate routes never got their table](bugs/bug-1780-many-talkers-never-converge.md) | mended |
+| 1781 | [beside 1,700 slow clients, a restarted node did not rejoin](bugs/bug-1781-rejoin-in-a-crowd.md) | mended |
+| 1782 | [a long first VPN table got nodes taken out as stuck](bugs/bug-1782-first-vpn-table-stalls-nodes.md) | mended |
+| 1790 | [a node that returned to service made offers in a loop](bugs/bug-1790-returned-node-invites-in-a-loop.md) | the loop is mended; the lost sessions are **not traced** |
+| 1800 | [a hand-over merged stale paths](bugs/bug-1800-hand-over-merges-stale-paths.md) | mended |
+| 1801 | [a second outage ended the routes that an absent client had kept](bugs/bug-1801-second-outage-ends-kept-routes.md) | mended |
+| 1820 | [a master file deleted another program's peer, and enabled a disabled one](bugs/bug-1820-master-file-undoes-anothers-change.md) | **open in part** |
+| 1821, 1822, 1826 | [`import` dropped families and authentication, and succeeded](bugs/bug-1821-import-drops-meaning-and-succeeds.md) | mended |
+| 1823, 1824 | [a reset or a collision took the place of the last error](bugs/bug-1823-retries-hide-the-last-error.md) | mended |
+| 1825 | [`diff` named sessions that did not exist](bugs/bug-1825-diff-resets-sessions-that-do-not-exist.md) | mended |
+| 1850 | [an eBGP peer's EVPN and SRv6 routes lost their tunnels](bugs/bug-1850-ebgp-evpn-loses-its-tunnels.md) | mended |
+| 1852 | [an export term's link bandwidth never reached an eBGP peer](bugs/bug-1852-export-cannot-add-link-bandwidth.md) | mended |
+| 1853 | [`compare --mrt` invented attributes](bugs/bug-1853-compare-invents-attributes.md) | mended |
+| 1854 | [one EVPN route of type 6 cost GoBGP the MACs beside it](bugs/bug-1854-smet-route-costs-gobgp-its-macs.md) | mended |
+| 1880 | [routes with attributes just under 4,096 bytes restarted each BMP speaker](bugs/bug-1880-routes-that-fill-4096-bytes.md) | mended |
+| 1881 | [on a VLAN, Debian 12's kernel refused every large frame](bugs/bug-1881-vlan-refuses-segmentation.md) | mended |
+| 1882 | [a router that policed ARP made healthy nodes faulty](bugs/bug-1882-router-polices-arp.md) | mended |
+| 1890 | [two clusters on one machine could each take 75% of its memory](bugs/bug-1890-shadow-outgrows-the-machine.md) | mended |
+| 1891 | [under systemd `doctor` skipped the check of forwarding](bugs/bug-1891-doctor-is-blind-under-the-unit.md) | mended |
+| 1892 | [a change was applied after a partial preview](bugs/bug-1892-change-after-a-partial-preview.md) | mended |
+| 1910 | [under a new export policy, a slow client is sent a moved route's withdrawal first](bugs/bug-1910-no-order-under-a-new-policy.md) | **open** |
+| 1911 | [after a death in a burst, 2,040 PEs take a minute to converge](bugs/bug-1911-death-in-a-vpn-burst.md) | **open** |
+| 1940, 1941, 1944 | [the guard against other authors refused innocent changes](bugs/bug-1940-file-that-has-seen-all-is-refused.md) | mended |
+| 1942 | [a long preview held up `peer disable`](bugs/bug-1942-preview-holds-up-urgent-commands.md) | mended |
+| 1943 | [`import` succeeded with three translations that change routes](bugs/bug-1943-inexact-translations-succeed.md) | mended |
+| 1970 | [nodes that leave service in quick succession forget an outage](bugs/bug-1970-nodes-forget-an-outage-in-turn.md) | **open** |
+| 1971 | [a session that ended in a takeover was part of no outage](bugs/bug-1971-takeover-hides-an-outage.md) | mended |
+| 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | **open** |
+| 1973 | [a BFD packet that an ingress node had kept ended the peer's next session](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -1,5 +1,4 @@
 # Changes of tests, read by somebody else
-# Eight changes of tests, read by somebody else
 
 A test that is changed to pass must stay as strict. A second reader, who wrote none of them, checked the first six.
 
@@ -394,3 +393,81 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | The case of bug 1024 | The peer's total has our default membership, since bug 1422. It still fails on 0.2.0. | Accepted |
 | `returned_routes_are_withdrawn.py` | A new form had raised the time limit for all. | As strict, but the old forms have their limit back. |
 | The audit's `paths` | Its first change of rules did not wait, and empty tables were taken as proof that it had been applied. It now waits. | Not yet read |
+
+## With protocol 19
+
+"Read" means that a second reader compared the test with its form at 4833e38c, and did not run it.
+
+### Configuration and `import`
+
+| test | change | second reader |
+| --- | --- | --- |
+| `migrate/tests/exact` | A weight, `aggregate-address`, a multicast family and a VRF now bar the file (bug 1821). | Stricter |
+| `frr_has_no_default_preference_in_an_ebgp_peers_map` | It looks for the bar in the policy itself, as another note now bars those files. | As strict for its subject. Three rows no longer show that the whole file passes. |
+| The scenario `migrate` | It expects `import` to fail with the same four notes, and deletes their lines. | As strict, and it passes |
+| `compare_skips_the_clients_own_prefixes.py`, `imported_ipv4_network_keeps_the_ipv6_family.py`, `migration.py` | They delete the one `not_imported` line that now bars their file. | As strict |
+| `imported_filters_at_random.py` | It deletes the lines of the two notes that it already ignored (bug 1943). | Read: it draws and judges the same filters, and any other bar still counts. |
+| `history.py` | It runs `peer enable` where a file used to enable a disabled peer (bug 1820). | The judge is the same, and the workload a little narrower. `api/tests/authors.rs` tests that the peer stays down. |
+| `api/tests/authors.rs`, `waiting.rs`, `revisions/tests.rs` | Signatures, and how the file's name is passed | Read: no assertion has changed. |
+
+### Export
+
+| test | change | second reader |
+| --- | --- | --- |
+| Six tests of `select/tests/homes.rs` | Deleted with the index of siblings, whose positions they asserted. `export/tests/moves.rs` and the cases of bugs 913, 1360 to 1362, 1410, 1511 and 1690 test what peers see. | None |
+| Export's search | Its oracle also accepts the states that [deferred withdrawals](withdrawal-order.md) send on purpose, and the search must reach one. It applies the log before each pull while it waits for a filter. | None |
+| The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared helpers | None |
+| `a_marker_waits_a_second_for_stragglers_…` | Renamed `only_bulk_work_waits_…`. Its rows hold for bulk work, and churn must pass at once (bug 1781). | None |
+| `FAMILY=vpn routes_keep_moving.py` | This new row was listed as mended, failed once with 100 gaps, and is open under bug 913. | None |
+
+### Graceful restart and the IGP
+
+| test | change | second reader |
+| --- | --- | --- |
+| `bird_source_returns_after_the_wait.py` | Replaced, as its plain BIRD source cannot pass beside the case of bug 1513. The source has LLGR, and is out of reach for the 60 s of its former error wait. `RANGE=1` must pass too. | Read: the clients, the outage and the verdict are the same. But nothing now shows what a plain source's clients lose. |
+| `shut_down_source_keeps_its_routes.py` | It allows 30 s, not 45, so the row with 100 s is gone. | Read: stricter |
+| `a_source_is_awaited_while_it_takes_connections_…`, `bug_1114_a_stale_copy_does_not_bring_back_…` | Deleted with their mechanisms. `after_an_outage_in_part_only_a_source_that_is_back_…` and `stale_topology_keeps_a_dead_pe.py` remain. | None |
+| `we_send_a_hard_reset_unless_the_peer_only_seems_dead` | Its silent peer has no LLGR. One with LLGR has a new test. | None |
+| `bug_1252_…`, the model of `select/tests/mixed.rs`, `bug_1250_…` | An unreachable next hop ranks last. The assertion on the deleted `may_change_any_route` is gone. | None |
+| `mixed_features_at_random.py`, `collectors_at_random.py` | Their models rank it last too. | Read: as strict |
+| The 20 cases that import `demotion.py`, and `connectors.py` | A withdrawal no longer shows that a living PE counts as dead. So each route has a backup, and moving to it counts as one. `link_that_comes_up_kills_the_root.py` forgets what moved before its starting state. | Read: as strict. The two forms that were open, `ORDER=routers` and `AWAY=1`, have no backup, so they show only that sole paths stay. |
+| `second_cluster_freezes_half_an_igp.py` | It also counts the routers that are reached. | Read: as strict |
+| The cases of bugs 1162 and 1502 | Unchanged, but they now show only that sole paths stay. | None |
+| `death_beside_new_routers_sends_the_far_exit.py`, `first_routers_send_the_far_exit.py` | Their change is now refused. The first then keeps the `costs`, and the second forces it. | Read: the same verdicts. No case has a death beside the forced change, which is still open. |
+| `end_of_rib_comes_before_the_roas.py` | It sets the old default of `startup_wait`. | Read: as strict |
+| `roas_hold_other_changes_back.py` | Its last look at the table may wait 5 s, as both End-of-RIBs can precede its last announcement. | Read: that assertion follows the verdict, which is unchanged. |
+| `only_an_announcement_counts_however_the_stream_is_cut` | It reads a count in place of a flag. | None |
+
+### Families
+
+| test | change | second reader |
+| --- | --- | --- |
+| `bug_912_one_label_needs_no_bottom_of_stack_bit_…`, `bug_1192_a_stack_needs_no_capability` | They asserted the deleted guess. Two new tests of those bugs have their five NLRI. | None |
+| `label_without_bottom_bit_makes_a_default.py`, `birds_label_stack_makes_a_lasting_phantom.py` | They get all their routes only with `ambiguous_labels`. By default the first wants two refused and logged. | Read: as strict with the key. The default no longer passes BIRD's stacks, which the changelog says. |
+| `spare_bits_make_another_route.py` | Split: flowspec must pass, and `FAMILY=evpn` is expected to fail. | Read: as strict |
+| A sample in `codec/services.rs` | It kept a spare bit. `hand_over_refuses_a_rule_with_spare_bits.py` now guards bug 1195. | None |
+| The two tests `bug_910_…` | They strip attribute 23 by policy, as the default no longer does. | None |
+
+### The cluster
+
+| test | change | second reader |
+| --- | --- | --- |
+| `a_former_owner_with_an_old_map_is_silent_after_a_lease` | It must now pass (bug 1710). | Read: stricter |
+| `a_follower_is_told_once_of_each_silence_of_a_node_in_service` | It requires one note of missing events after a kill, where it required none (bug 1456). | None |
+| `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Read: the same verdicts |
+| `images_form_before_their_port_is_up.py` | It has a new form. Neither form has failed since the fix, but both stay open, as the race is still there. | Read: stricter |
+| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs` | A new field, and a constant that has moved | None |
+
+### The simulator, the lab and `make test`
+
+| test | change | second reader |
+| --- | --- | --- |
+| `every_feature_is_tried_with_and_without_every_other` | It leaves out three new features, which only the long seeds draw. | Read: every old pair is still required. Of the new features only five seeds each are, and no pair. |
+| `a_seed_replays_exactly` | It also replays a long seed. | Read: stricter |
+| The simulator's checks of tables and streams | Rewritten for speed. | Read: each comparison still covers every prefix, peer and byte. |
+| Its checks of sessions, repeats and ingress | They excuse the peers that an outage cuts off, or that stall or leak under a small budget. | Read: only the new features and stories set those excuses. |
+| The lab's checker | It replays in batches and on more threads. | Read: the same checks in the same order |
+| `carrier` | A trickle of 30 s in `cold-start`, so P3's 30 s begin later; a phase of slower readers; a time limit. | Read: a harder load, with the same checks |
+| `data-centre`, and other scenarios with hosts | A seed gives another table of the same shape, and some clients sit in another process. | None |
+| `scripts/checks`, in place of `scripts/test.sh` | [One queue](quick-test.md) runs everything, and most scenarios get fewer cores. | Read: the same 55 scenarios, 78 cases, lints, scripts and time limits |
+| `scripts/try-hand-over.sh` | It hands over from 4833e38c. | Read: nothing in `make test` hands over from 0.2.0 any more. |
