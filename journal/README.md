@@ -150,6 +150,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Do the operator's tools and the installation do what was asked? | [operators-check](operators-check.md) |
 | Can a newcomer follow the manual? | [reading-the-manual](reading-the-manual.md) |
 | Which suspected faults were tried? | [doubts](doubts.md) |
+| Which known issues are limits? | [checked-limits](checked-limits.md) |
 | Why do the simulator and the lab share a reference? | [one-reference](one-reference.md) |
 | How are deaths, floods and far links timed? | [bystanders](bystanders.md), [lab-relay](lab-relay.md) |
 | What keeps an old bug from coming back, and does each attack bite? | [tests-that-bite](tests-that-bite.md) |

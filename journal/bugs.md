@@ -112,7 +112,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 103 | [a cut at the leader's zone took up to twice the promised half second](bugs/bug-103-cut-timed-afresh.md) | mended |
 | 104 | [beyond the distance that the default timers are for, a cut takes longer than half a second](bugs/bug-104-far-zones.md) | **open** |
 | 105 | [a cluster was founded after `cluster recover` had failed](bugs/bug-105-founding-after-a-failed-recover.md) | mended |
-| 106 | [a removed node was believed if a rewritten file named it](bugs/bug-106-removed-node-in-a-rewritten-file.md) | **open in part** |
+| 106 | [a removed node was believed if a rewritten file named it](bugs/bug-106-removed-node-in-a-rewritten-file.md) | mended, up to a [limit](checked-limits.md) |
 | 107 | [a stop on a cut-off node reset sessions that the majority served](bugs/bug-107-stop-in-a-minority.md) | mended |
 | 108 | [`cluster stop` left one node running if the operator hung up](bugs/bug-108-stop-half-way.md) | mended |
 | 109 | [a recovery with one survivor kept a change on trial](bugs/bug-109-lone-survivor-on-trial.md) | mended |
@@ -137,7 +137,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 128 | [an outage of all links cost the last leader its service](bugs/bug-128-outage-cost-the-leader.md) | mended |
 | 129 | [every survivor refused `cluster recover` if one had missed a change of the nodes](bugs/bug-129-recover-with-a-survivor-behind.md) | mended |
 | 130 | [among starved nodes, a deaf one was kept for up to 19 s](bugs/bug-130-deaf-among-starved.md) | mended |
-| 131 | [under `routed`, a lone peer was not helped after a trial that was in vain](bugs/bug-131-lone-peer-after-a-futile-trial.md) | **open in part** |
+| 131 | [under `routed`, a lone peer was not helped after a trial that was in vain](bugs/bug-131-lone-peer-after-a-futile-trial.md) | mended, up to a [limit](checked-limits.md) |
 | 132 | [a takeover after a change of policy can still repeat routes](bugs/bug-132-no-copy-saw-the-change.md) | mended |
 | 133 | [a stalled client with a deferred withdrawal was closed when it read on](bugs/bug-133-deferred-across-a-gap.md) | mended |
 | 134 | [a slow copy was begun again for as long as a flood lasted](bugs/bug-134-slow-copy-begun-again.md) | mended |
@@ -163,7 +163,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 154 | [a session that was being taken over was shown as idle](bugs/bug-154-idle-in-a-takeover.md) | mended |
 | 155 | [an MRT dump lacked the peers of a node that did not answer](bugs/bug-155-dump-without-peers.md) | mended |
 | 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bugs/bug-156-dead-routes-counted-at-a-takeover.md) | mended |
-| 157 | [loss that begins on all links at once takes a node out](bugs/bug-157-shared-loss.md) | **open in part** |
+| 157 | [loss that begins on all links at once takes a node out](bugs/bug-157-shared-loss.md) | mended, up to a [limit](checked-limits.md) |
 | 158 | [a sound route that a quarantined path displaced in mid-pass was never sent](bugs/bug-158-displaced-in-mid-pass.md) | mended |
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bugs/bug-159-cached-pass-before-a-release.md) | mended |
 | 160 | [a session that we cut off let a withdrawal overtake another peer's path](bugs/bug-160-cut-off-with-unparsed-input.md) | mended |
@@ -200,7 +200,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 191 | [a slightly lossy node hid very lossy ones](bugs/bug-191-slight-loss-hid-heavy-loss.md) | mended |
 | 192 | [a starved node passed for slow](bugs/bug-192-starved-passed-for-slow.md) | mended |
 | 193 | [two trials of doors ended together](bugs/bug-193-two-trials-ended-together.md) | mended |
-| 194 | [shared loss delayed the remedy for lost large packets](bugs/bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
+| 194 | [shared loss delayed the remedy for lost large packets](bugs/bug-194-shared-loss-delayed-a-remedy.md) | mended, up to a [limit](checked-limits.md) |
 | 195 | [a pass that is given up is sent again](bugs/bug-195-given-up-pass-is-sent-again.md) | mended |
 | 196 | [when all nodes were accused at once, no door was tried](bugs/bug-196-all-nodes-accused-at-once.md) | **open in part** |
 | 197 | [a saved file that could not be read for a moment was overwritten](bugs/bug-197-unread-disk-overwritten.md) | mended |
@@ -255,7 +255,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 246 | [a slow AS-path expression was taken for a loop, and an honest upstream was quarantined](bugs/bug-246-slow-expression.md) | mended |
 | 247 | [a peer's dead routes outlived its End-of-RIB](bugs/bug-247-two-restarting-sessions.md) | mended |
 | 248 | [refreshes of one family kept another's stale routes for ever](bugs/bug-248-stale-timer-shared.md) | mended |
-| 249 | [a crash lost a reset that was put off](bugs/bug-249-put-off-reset-is-lost.md) | a [limit](../docs/guarantees.md#limits) |
+| 249 | [a crash lost a reset that was put off](bugs/bug-249-put-off-reset-is-lost.md) | mended, up to a [limit](checked-limits.md) |
 | 250 | [a takeover lost a signed peer's reset](bugs/bug-250-signed-reset-lost.md) | mended |
 | 251 | [the Restart Time ended up to a second early](bugs/bug-251-restart-time-ends-early.md) | mended |
 | 252 | [a takeover lengthened the Restart Time by two seconds](bugs/bug-252-takeover-adds-two-seconds.md) | mended |
@@ -315,7 +315,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 306 | [a node waited for the hold time of a session that had long ended](bugs/bug-306-ended-session-keeps-node-running.md) | mended |
 | 307 | [a peer that went down in a failover kept its routes for two and a half Restart Times](bugs/bug-307-restart-time-runs-slow.md) | mended |
 | 308 | [a Cease behind a backlog was dropped at a reset](bugs/bug-308-cease-behind-a-backlog.md) | mended |
-| 309 | [a Cease that was sent during a failover was lost](bugs/bug-309-cease-in-a-takeover.md) | **open in part** |
+| 309 | [a Cease that was sent during a failover was lost](bugs/bug-309-cease-in-a-takeover.md) | **open in part**, and in part a [limit](checked-limits.md) |
 | 310 | [after a node's restart, peers of a capped range that have left cannot return](bugs/bug-310-capped-range-after-restart.md) | mended |
 | 311 | [one well-formed extended community from eBGP crashed GoBGP clients](bugs/bug-311-gobgp-crashes-on-a-community.md) | mended |
 | 312 | [a state machine error lacked the type of the unexpected message](bugs/bug-312-fsm-error-lacks-its-type.md) | mended |
@@ -353,8 +353,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 344 | [when all peers reconnected at once, the tables took up to 48 s](bugs/bug-344-reconnects-take-a-pass-each.md) | mended |
 | 345 | [when input went quiet, a crawling client was closed for prefixes that came and went](bugs/bug-345-lull-closes-a-crawler.md) | mended |
 | 346 | [the second of two operators who rolled back one change put it back](bugs/bug-346-second-rollback.md) | mended |
-| 347 | [machines whose names had passed to others founded a rival](bugs/bug-347-moved-nodes-found-a-rival.md) | **open in part** |
-| 348 | [after a change of authority, former or restored nodes could found a rival](bugs/bug-348-new-authority-lets-a-rival-form.md) | **open in part** |
+| 347 | [machines whose names had passed to others founded a rival](bugs/bug-347-moved-nodes-found-a-rival.md) | mended, up to a [limit](checked-limits.md) |
+| 348 | [after a change of authority, former or restored nodes could found a rival](bugs/bug-348-new-authority-lets-a-rival-form.md) | **open in part**, and in part a [limit](checked-limits.md) |
 | 349 | [a node still guessed its own entry from a refused file](bugs/bug-349-next-entry-spills-into-own.md) | mended |
 | 350 | [a `name` in a `[[peer]]` kept a cluster of one down](bugs/bug-350-named-peer-keeps-lone-node-down.md) | mended |
 | 351 | [the release before could not roll back a confirmed change](bugs/bug-351-way-back-breaks-rollback.md) | mended |
@@ -379,7 +379,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 370 | [a node with its first file founded a rival beside a cluster of another protocol](bugs/bug-370-other-release-founds-a-rival.md) | mended |
 | 371 | [a graceful restart wipes the timer of an unfinished refresh, and routes that were not sent again outlive their 360 s](bugs/bug-371-restart-prolongs-a-refresh.md) | mended |
 | 372 | [after a return to the earlier release, `Missing` advised a configuration that was 22 changes behind](bugs/bug-372-way-back-calls-old-disk-missing.md) | mended |
-| 373 | [a slow client's End-of-RIB could lack routes that new export rules allow](bugs/bug-373-end-of-rib-follows-old-rules.md) | mended, up to **a limit** |
+| 373 | [a slow client's End-of-RIB could lack routes that new export rules allow](bugs/bug-373-end-of-rib-follows-old-rules.md) | **open in part** |
 | 374 | [one peer's refresh markers made the shards' work quadratic](bugs/bug-374-many-epochs-slow-the-shards.md) | mended |
 | 375 | [one disk that the others disbelieved kept them from forming the cluster](bugs/bug-375-disbelieved-disk-keeps-all-down.md) | mended |
 | 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bugs/bug-376-copy-of-events-breaks-off.md) | mended |
@@ -447,7 +447,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 438 | [detoured sessions share 10 MB/s for each node, so tables are wrong long after 30 s](bugs/bug-438-detoured-clients-starve.md) | mended |
 | 439 | [sessions end while a drained node is the only one that reaches the peers](bugs/bug-439-drained-node-is-the-only-way.md) | mended; see 1541 and 1542 |
 | 440 | [a link that loses some flows ends each session whose three copies are behind it](bugs/bug-440-standbys-share-a-lossy-trunk.md) | mended |
-| 441 | [while the only IPv6 peer is silent, a failing node is not damped](bugs/bug-441-silent-peer-lifts-the-damping.md) | **open** |
+| 441 | [while the only IPv6 peer is silent, a failing node is not damped](bugs/bug-441-silent-peer-lifts-the-damping.md) | a [limit](checked-limits.md) |
 | 442 | [a spare founded a rival with a new node that was started early](bugs/bug-442-early-node-and-spare-found-a-rival.md) | mended |
 | 443 | [two new nodes that had been tried as a pair founded a rival](bugs/bug-443-tried-new-nodes-found-a-rival.md) | mended |
 | 444 | [with many locations that send all paths, one prefix with many equal paths had every node taken out](bugs/bug-444-many-locations-take-nodes-out.md) | mended |
@@ -462,8 +462,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 453 | [overlapping changes of export keep first tables away for as long as they come](bugs/bug-453-overlapping-changes-keep-first-tables-away.md) | mended |
 | 454 | [adding nodes to a cluster that is nearly full can have idle feeds closed](bugs/bug-454-growth-closes-idle-feeds.md) | mended |
 | 455 | [two removed machines kept a cluster of two down](bugs/bug-455-two-removed-nodes-keep-a-pair-down.md) | mended |
-| 456 | [under attack, restarts and changes of policy, bystanders are sent routes twice](bugs/bug-456-repeats-under-attack.md) | **open** |
-| 457 to 460 | [slow clients were sent repeats, and withdrawals of routes that they never had](bugs/bug-457-needless-updates.md) | **open in part** |
+| 456 | [under attack, restarts and changes of policy, bystanders are sent routes twice](bugs/bug-456-repeats-under-attack.md) | mended |
+| 457 to 460 | [slow clients were sent repeats, and withdrawals of routes that they never had](bugs/bug-457-needless-updates.md) | mended, up to a [limit](checked-limits.md) |
 | 461 | [a VPN route with two labels became another route](bugs/bug-461-label-stacks.md) | mended |
 | 462 | [a mapped next hop missed the costs and terms of its IPv4 address](bugs/bug-462-mapped-next-hop.md) | mended |
 | 463 | [a next hop that was not listed cost 0, and won](bugs/bug-463-unlisted-next-hop.md) | mended |
@@ -480,7 +480,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 475 | [IP fragments were dropped](bugs/bug-475-fragments.md) | mended |
 | 476 | [frames that a NIC had merged were lost](bugs/bug-476-merged-frames.md) | mended |
 | 477 | [a death among 19,000 clients on one thread ends sessions](many-sessions.md) | open |
-| 690 | [among over 5,000 peers, a few flows that one port drops are taken for dead peers](bugs/bug-690-one-flow-in-a-crowd.md) | open |
+| 690 | [among over 5,000 peers, a few flows that one port drops are taken for dead peers](bugs/bug-690-one-flow-in-a-crowd.md) | a [limit](checked-limits.md) |
 | 478 | [copies of the best path crowded out the backup](bugs/bug-478-copies-crowd-out-backup.md) | mended |
 | 479 | [a peer with a Restart Time of 0 was refused as a collision](bugs/bug-479-restart-time-zero.md) | mended |
 | 480 | [under a hold time of 9 s, KEEPALIVEs come more often than once a second](bugs/bug-480-keepalives-too-often.md) | a [deviation](../docs/standards.md#deviations) |
@@ -553,7 +553,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 900 | [a minority answered a membership with routes that the majority had withdrawn](bugs/bug-900-minority-answers-a-membership.md) | mended |
 | 901 | [clients that read at once get duplicates while others lag](bugs/bug-901-prompt-clients-get-duplicates.md) | mended |
 | 902 | [single changes do not overtake a slow client's table](bugs/bug-902-changes-wait-for-a-slow-table.md) | mended |
-| 903 | [a slow client lacks a prefix that has returned from another origin](bugs/bug-903-returned-prefix-is-missing.md) | **open in part** |
+| 903 | [a slow client lacks a prefix that has returned from another origin](bugs/bug-903-returned-prefix-is-missing.md) | mended, up to a [limit](checked-limits.md) |
 | 904 | [clients lose their default route while `default_originate` is added](bugs/bug-904-gap-before-the-originated-default.md) | mended |
 | 905 | [the originated default route goes back to its old next hop](bugs/bug-905-originated-default-steps-back.md) | mended |
 | 906 | [a change of IGP cost took the ACCEPT_OWN preference from a VPN path](bugs/bug-906-igp-change-forgets-accept-own.md) | mended |
@@ -567,7 +567,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 914 | [a first table holds up the changes of other families](bugs/bug-914-first-table-holds-up-other-families.md) | mended |
 | 915 | [clients that keep reading are closed while a 6PE table churns](bugs/bug-915-labelled-churn-closes-readers.md) | mended |
 | 916 | [the withdrawal of an old VPLS block took the new one away](bugs/bug-916-old-vpls-block.md) | mended |
-| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | mended for flowspec; **open** for EVPN |
+| 917 | [the bits after a prefix's length make another route](bugs/bug-917-spare-bits.md) | mended for flowspec; for EVPN a [limit](checked-limits.md) |
 | 918 | [the originated default route lacks ONLY_TO_CUSTOMER](bugs/bug-918-originated-default-lacks-otc.md) | mended |
 | 919 | [a router was sent a default route to itself](bugs/bug-919-default-points-at-its-receiver.md) | mended |
 | 920 | [a membership that import rejects still brings routes](bugs/bug-920-rejected-membership-counts.md) | not a bug |
@@ -643,7 +643,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 990 | [sessions moved to a cluster without ROAs](bugs/bug-990-hand-over-without-roas.md) | mended |
 | 991 | [going back revived the IGP costs of the first hand-over](bugs/bug-991-going-back-revives-old-igp-costs.md) | mended |
 | 992 | [sessions moved to machines whose ports dropped packets from the service address](bugs/bug-992-hand-over-to-a-dead-data-path.md) | mended |
-| 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | **open in part** |
+| 993 | [a cluster that was created without `--shadow` took a serving cluster's address](bugs/bug-993-forgotten-shadow.md) | mended, up to a [limit](checked-limits.md) |
 | 994 | [slow disks stretched a hand-over's pause to 20 s](bugs/bug-994-slow-disks-outlast-the-pause.md) | mended |
 | 995 | [the new cluster waited 5 s for one frozen node of the old](bugs/bug-995-lost-machine-delays-the-takeover.md) | mended |
 | 996 | [the new cluster closed slow clients just after a hand-over](bugs/bug-996-backlog-gets-slow-clients-closed.md) | mended |

@@ -69,3 +69,5 @@ Only something that the operator renews after a removal can tell the two apart, 
 
 **Mended again, for every disk that has saved the removal.** [A secret after each removal](../secret-after-removal.md) is back, in a smaller form.
 The test is `a_removed_node_gives_no_record_to_nodes_that_have_saved_its_removal`.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -21,3 +21,5 @@ With it the case passes, and so does that of bug 916, in one run each.
 
 It is not in the product, because the hidden blocks are new state of a session, which the patch neither gives to a new copy, nor hands over, nor charges to the peer. A standby that lacks A would not restore it while its owner does.
 After a takeover the shards would then keep a route that the Adj-RIB-In lacks, and that no withdrawal removes. That is worse than the bug. To finish it, copies and `handover.proto` must carry the blocks.
+
+**A second reader** has since found that what is left [is no limit](../checked-limits.md).

@@ -55,3 +55,5 @@ So a rule that saves the one withdraws the third rack for the other. Bringing th
 cut its own trials short. We did not build that. One of the two promises has to give, and we keep the one that protects all other peers' routes.
 
 **What is still open, in short.** Under `routed`, a peer that has had two racks tried in 20 minutes gets no third, so a fault there that hits only this peer ends its session. One silence can use up both, if the fault begins just as two other racks come back. Under `link` the limit is two nodes in a minute. And against what was first promised, a peer that dies silently or pretends to has healthy racks withdraw on trial.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -99,3 +99,5 @@ The cost was larger for the leader's links than is said above. Bug 194 has that,
 **On real processes** heavy load makes it likelier than on virtual time. Five nodes lost one for bad links in 5 of 115 runs of 30 s, all at 5 to 7%, and in none of 80 under light load. [Bug 194](bug-194-shared-loss-delayed-a-remedy.md) has the runs.
 
 **What is still open, in short.** When all links between nodes lose packets, a node can still be taken out by chance within 15 s: in under 1 run of 100 at 2 to 5%, and in 1 to 4 at 10 to 20%. Five real nodes under heavy load lost one in about 4 runs of 100 of 30 s each, at 5 to 7%.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

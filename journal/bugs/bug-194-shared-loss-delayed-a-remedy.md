@@ -80,3 +80,5 @@ On virtual time a slow leader went out while all lost 6%, and in half of the run
 
 **How often it is still late.** Among three nodes that all lose 3%, the remedy takes over 3 s in 12 runs of 300, and 4.05 s at most. With [suspension](../suspension.md) it is 13, and the mean is 2.55 s
 either way. Ten fixed seeds had hidden that, and failed with any change in the size of a message, so that test now bounds the share of late runs in a hundred. Among five nodes that lose 5%, it is one or two runs in 200.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -25,3 +25,5 @@ The reset was never taken in, so P2 and P3 do not speak of it. The argument cove
 
 **No other attempt is in sight.** One more was weighed: to dial the peer after a failover, as a speaker that takes a second OPEN has given the first connection up. But a live peer with graceful restart ends its session for that OPEN (RFC 4724 section 4.2), and a host whose daemon has crashed has no key, and answers a signed SYN with nothing.
 The case still shows the bug, last in one round of three.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

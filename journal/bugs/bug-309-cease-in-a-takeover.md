@@ -40,3 +40,5 @@ It already copied every frame of up to 9 KiB, so the cost is the copying of long
 At 80,000 UPDATEs a second, each in a frame of its own, that is about 2% of one core for each buffer that sees them all.
 
 **No other attempt is in sight** for `DOOR=1`, which still shows for 20 of 20 peers. The Cease has reached only the dead node and is gone from the peer's kernel, so no survivor can learn of it.
+
+**A second reader** has since found that what is left [is a limit in part](../checked-limits.md).

@@ -24,3 +24,5 @@
 `even_if_no_text_that_is_kept_names_them` shows that, and is expected to fail. The earlier release writes only what it knows, so this needs a new mechanism: a file of former nodes beside the record, which members pass to each other.
 
 **Since then.** The cluster's id keeps empty disks from forming a cluster. Images that nobody calls are in the position of those of bug 348, so [its attempt](bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches) was one at this bug too, and its case shows both.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -80,3 +80,5 @@ So the bug stays open in part, and `and_for_those_that_have_a_former_shape` is e
 
 **Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change. That a marker need not await withdrawals: seed 453 of `back_and_forth` had one precede them
 (`a_marker_follows_the_withdrawal_of_what_new_rules_hide`).
+
+**A second reader** has since found that what is left [is no limit](../checked-limits.md).

@@ -15,3 +15,5 @@ All eight IPv6 sessions ended, where none had. That is worse than a short wait. 
 
 **Why a count would not do either.** The only IPv6 peer, dead, and the only IPv6 peer behind a cable that drops its TCP, give the same count and the same probes. Only the damped node's return tells them apart.
 So any rule that keeps the damping in the first story ends that session in the second.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -1,6 +1,6 @@
 # Bug 456: under attack, restarts and changes of policy, bystanders are sent routes twice
 
-**The repeats went with [the exact export](../exact-export.md):** eight runs of the attack on 0.2 had none. The case still fails, for [bug 497](bug-497-growers-get-bystanders-closed.md), which has those runs.
+**The repeats went with [the exact export](../exact-export.md):** eight runs of the attack on 0.2 had none. The attack still fails, for [bug 497](bug-497-growers-get-bystanders-closed.md), which has those runs.
 
 What follows is about 0.1.0. One of the fixes since `c5913ee` caused it, or made it far likelier.
 
@@ -19,3 +19,5 @@ No session ended in those runs, and no route was wrong. On a starved machine bot
 **The cost.** None.
 
 **Run again** after the fixes that followed 0.2.0: two whole runs of the attack on four busy cores had no repeat, and a third was cut short. Both failed for lateness, which is bug 497.
+
+**Closed.** Three more runs with protocol 19, on four cores, had no repeat. Two of them were late, which is bug 497. The case must now pass.

@@ -22,3 +22,5 @@ Clients that stalled at different moments hold unrelated states, so that knowled
 | exactness | This is the choice. The client's table ends up right. |
 
 A digest for each old value and update group would put that moment off, most of all for long attributes, but not remove it. It was not tried. `stall_past_the_budget_repeats_routes.py` is expected to fail.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -20,3 +20,5 @@ The survivor cannot hold both within its budget. It could refuse the copy, which
 So this is [bug 457](bug-457-needless-updates.md) reached by another way, and I see no other attempt.
 
 **Test.** `death_sheds_a_stalled_client.py`. The case above is expected to fail.
+
+**A second reader** has since found that what is left [is no limit](../checked-limits.md).

@@ -31,3 +31,5 @@ A slow client is then sent the withdrawal, which was a real one, and only the fi
 **Test.** `routes_that_return_from_other_origins_keep_their_positions`, `so_they_do_under_a_new_owner`, and `FORM=unicast returned_routes_are_withdrawn.py`, also with `RESTARTS=1`.
 For the first fix, `routes_that_return_under_another_origin_go_ahead_of_the_backlog` and `returned_prefix_is_missing_at_a_slow_client.py`.
 With `FORM=unicast RESTARTS=1 OTHERS=1` the former case shows what is left, and is expected to fail: 1,593 withdrawals of 4,000 live routes. Without the restarts it passes, as the slow client's tombstones keep their positions.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).

@@ -20,3 +20,5 @@ To have the node exit: after a failed first save, it would take its own cluster 
 
 **Why the rest stays.** `NO_PINGS=1` shows it, and is expected to fail. A serving cluster answers a stranger nothing but pings (P6), and 0.2.0 cannot be taught more. The rack's router need not send a node any route.
 So behind such a filter, as while the other cluster is down, a new node sees just what it sees where there is none. To wait or refuse then would bar every first start and every recovery.
+
+**A second reader** has since found that what is left [is a limit](../checked-limits.md).
