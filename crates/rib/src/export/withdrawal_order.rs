@@ -131,6 +131,10 @@ impl Lane<'_> {
         usable.map(|it| it.index)
     }
 
+    fn target_after(&self, view: View) -> Option<LogIndex> {
+        self.targets().filter(|&it| it > view.index).min()
+    }
+
     #[inline]
     fn must_keep_order(&self, view: View) -> bool {
         self.may_lack_replacement() && !self.has_nothing_by(view) && !self.has_nothing_by(self.now)
@@ -177,11 +181,17 @@ impl Lane<'_> {
         {
             return waiting(extent);
         }
+        // A range that goes to the present between two that wait can be joined with neither.
+        if self.holds.ranges.len() >= self.most_ranges
+            && let Some(target) = self.target_after(view)
+        {
+            return deferring(extent, target);
+        }
         match source.first_withdrawal(pages, view.index) {
             None if view.defers_withdrawals() => Next::Own(extent, scope),
             None => Next::Ordinary(extent.end),
             Some(page) if page > span.start && !view.defers_withdrawals() => Next::Ordinary(page),
-            Some(_) => match self.targets().filter(|&it| it > view.index).min() {
+            Some(_) => match self.target_after(view) {
                 Some(target) => deferring(extent, target),
                 None if self.is_in_mid_round() || self.is_in_first_table() => waiting(extent),
                 None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
