@@ -73,6 +73,7 @@ impl Run {
                 self.collect(current)?;
                 self.restore_sources(current)?;
                 (ledgers, current.prompt) = (None, None);
+                current.violations_so_far.clear();
                 continue;
             }
             let is_end = gives_up || calm && all.is_due(active_us, now_us);
@@ -93,8 +94,9 @@ impl Run {
                     verdict.unconverged.extend(unfinished(&status));
                     return Ok((these, verdict));
                 }
+                current.violations_so_far = verdict.violations;
             } else {
-                current.prompt = self.judge_prompt_clients(current, &these);
+                self.judge_prompt_clients(current, &these);
             }
             ledgers = Some(these);
         }

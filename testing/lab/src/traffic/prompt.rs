@@ -22,32 +22,32 @@ pub(super) struct PromptEnd {
 }
 
 impl Run {
-    /// Prints their figures, unless they do not hold the right tables yet.
-    pub(super) fn judge_prompt_clients(
-        &self,
-        current: &Current,
-        ledgers: &Ledgers,
-    ) -> Option<PromptEnd> {
-        let evidence = self.evidence(current, ledgers);
-        let prompt = evidence.of_prompt_peers();
+    /// Prints and keeps their figures, unless they do not hold the right tables yet.
+    pub(super) fn judge_prompt_clients(&self, current: &mut Current, ledgers: &Ledgers) {
+        let prompt = self.evidence(current, ledgers).of_prompt_peers();
         let verdict = ledgers.check(&prompt);
-        if !verdict.unconverged.is_empty() {
-            return None;
+        if let Some(first) = verdict.violations.first() {
+            eprintln!("    {}: {}", first.promise, first.detail);
         }
+        current.violations_so_far = verdict.violations;
+        if verdict.unconverged.is_empty() {
+            current.prompt = Some(self.prompt_end(current, ledgers));
+        }
+    }
+
+    fn prompt_end(&self, current: &Current, ledgers: &Ledgers) -> PromptEnd {
+        let evidence = self.evidence(current, ledgers);
         let windows = self.windows(current, &evidence);
         let figures = PhaseReport {
             propagation: self.propagation(current, ledgers, &windows),
             ..self.figures(current, &evidence, ledgers.own())
         };
         eprintln!("    so far, for prompt clients: {}", figures.in_words());
-        if let Some(first) = verdict.violations.first() {
-            eprintln!("    {}: {}", first.promise, first.detail);
-        }
-        Some(PromptEnd {
-            last_update_us: prompt.last_update_us(),
+        PromptEnd {
+            last_update_us: evidence.of_prompt_peers().last_update_us(),
             windows,
             figures,
-        })
+        }
     }
 
     /// Only prompt clients are timed, so their figures stand unless they have heard more since.
