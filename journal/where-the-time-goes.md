@@ -1,4 +1,215 @@
 # Where the time goes
 
-**The question for a borrowed machine.** At full size, how far is each phase from the hardware's limit, and do the nodes compute, send or wait?
-Sixteen nodes and 1,200 clients need 32 cores that run nothing else, so one such machine answers it.
+**The question.** At full size, how far is each phase from the hardware's limit, and do the nodes compute, send or wait?
+Sixteen nodes and 1,200 clients need 32 cores that run nothing else, so we borrowed one such machine.
+
+After each big change, run this as root on 32 idle cores, and replace [the tables](#the-tables). It takes about ten minutes, and needs `perf`.
+
+```sh
+make build && scripts/bench/time_spent.py --seed 671    # or name scenarios: "kestrel --nodes 5" services
+```
+
+**These runs had a busy host, which took up to 12 of the 32 cores in the long phases.** So their times are up to 2.7 times those of a calm machine, and their bursts overloaded it.
+Use them for shares and tails, and the calm column for speed. The machine was a virtual AMD EPYC with 62 GiB, and the program was that of b276fbb6, built with LTO. Every run is shown.
+
+## Beside the limit
+
+*Calm* is one run of each scenario at 65a3ef65, from [the baseline](../scripts/bench/scale-baseline.txt) of `make scale`. Latencies are p99.
+
+| scenario | phase | here | calm | limit | calm over limit | how the limit is counted |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kestrel` | load | 7.9 s | 5.0 s | 0.3 s | 17 | An estimate: 4M paths at 0.5 µs, and 0.1 µs on each node, over 32 cores. `limit`, which decides nothing, took 0.2 s. |
+| | join | 4.2 s | 1.8 s | 1.36 s | 1.3 | `limit` here: a server that writes the same 25 GB ready-made |
+| | burst | 7,094 ms | 26 ms | 11 ms | 2.4 | [A model](figures-of-0.2.md#distance-from-the-rooflines) of the hops and passes. `limit` has 3 ms when calm, and had 27 here. |
+| | withdraw | 11.5 s | 6.0 s | 1.68 s | 3.6 | `limit` here |
+| | announce | 13.3 s | 5.0 s | 1.01 s | 5.0 | `limit` here |
+| signed sites | load | 11.0 s | 8.2 s | 0.3 s | 27 | The same estimate for six nodes, and 90 ms between sites |
+| | join | 23.8 s | 19.8 s | 5.3 s | 3.7 | [18 million frames at 9.5 µs](signing.md#roofline), of which 7.1 are the peers' kernel |
+| | trickle | 236 ms | 101 ms | 90 ms | 1.1 | This protocol's 4½ round trips of 20 ms |
+| | burst | 3,897 ms | 942 ms | 90 ms | 10 | The same |
+| | site-lost, around the fault | 1,341 ms | 768 ms | 140 ms | 5.5 | The same, and 48 ms of silence before a suspension |
+| `services` | connect | 31.4 s | 16.1 s | 1.4 s | 12 | An estimate: 21 GB at the rate of `limit`'s join, and 6M routes at 1 µs over 32 cores |
+| | burst | 193 ms | 43 ms | 12 ms | 3.6 | `kestrel`'s model for five nodes |
+
+## How to read the tables
+
+- A node is *done* when the last of its peers has its last UPDATE. Of six nodes, 90% is the fifth. Shares count from the phase's start until then.
+- How long a thread ran and stood in the *run queue* is from `schedstat`. Samples of `perf`, 99 a second, split the running time:
+  *user* is computing, *to peers* is our own sending, and *sockets* is the links between nodes and reading packets. *Kernel* is the rest, such as waking threads and page faults.
+  *Peers' kernel* is the lab's cost: over veth, our thread also runs the bridge and the peer's TCP.
+- Sleep is from each thread's `wchan`, read 20 times a second. In *poll* it has no input yet, and in *futex* it waits for a lock or a queue. **Which input it lacks is not measured.**
+- *Uncounted* is the remainder: mostly time that the host took. *Awake by tenth* has a digit for each tenth of the phase, and 9 means running or queued for 90% or more.
+- With 16 nodes, `worker` does all routing. With five or six it applies decisions and exports, `worker-1` decides, `worker-2` replicates, and `worker-3+` run sessions.
+  `sender` signs and sends frames, and `control` runs Raft. `mi_` is the allocator.
+- What the watching costs was not measured by itself. It is in *rest*, with the simulated peers.
+
+## The tables
+
+### `kestrel`, seed 671: passed, with 792 s stolen in 126 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | 7.86 s | 0.20 s | 5.04 | 7.85 / 7.86 / 7.86 | 98 | 12.3 / 0.5 / 11.6 / 7.5 | 1.0 / 2.64 |
+| join | 4.23 s | 1.36 s |  | 4.02 / 4.11 / 4.23 | 53 | 12.2 / 3.4 / 4.1 / 12.4 | 24.8 / 0.73 |
+| burst | 1175.6 / 7094.3 ms | 2.1 / 27.3 ms | 16.84 | 16.88 / 16.89 / 16.89 | 208 | 12.2 / 2.2 / 7.1 / 10.6 | 12.3 / 1.16 |
+| burst-wide | 5333.0 / 5906.4 ms | 1.9 / 18.5 ms | 15.02 | 15.05 / 15.05 / 15.06 | 189 | 12.5 / 2.6 / 7.2 / 9.7 | 14.5 / 1.30 |
+| withdraw | 11.53 s | 1.68 s | 2.46 | 11.52 / 11.53 / 11.53 | 144 | 12.3 / 4.3 / 8.9 / 6.5 | 32.8 / 2.19 |
+| announce | 13.30 s | 1.01 s | 5.87 | 13.30 / 13.30 / 13.30 | 155 | 11.6 / 2.8 / 7.6 / 10.1 | 22.5 / 1.68 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| load | worker ×16 | 41 | 3 | 0 | 7 | 0 | 9 | 3 | 24 | 0 | 0 | 0 | 14 | 79 | `8456545777` |
+| load | control ×16 | 3 | 0 | 0 | 4 | 0 | 3 | 4 | 78 | 0 | 0 | 0 | 10 | 35 | `1201100111` |
+| join | worker ×16 | 23 | 16 | 9 | 3 | 0 | 5 | 19 | 5 | 0 | 0 | 0 | 20 | 58 | `6889877566` |
+| burst | worker ×16 | 28 | 9 | 2 | 6 | 0 | 4 | 32 | 5 | 0 | 0 | 0 | 15 | 52 | `8887868777` |
+| burst | control ×16 | 4 | 0 | 0 | 6 | 0 | 3 | 12 | 56 | 0 | 0 | 0 | 20 | 53 | `2222222222` |
+| burst-wide | worker ×16 | 31 | 8 | 3 | 5 | 0 | 4 | 29 | 5 | 0 | 0 | 0 | 15 | 55 | `7867778888` |
+| burst-wide | control ×16 | 4 | 0 | 0 | 6 | 0 | 3 | 11 | 59 | 0 | 0 | 0 | 17 | 54 | `2222222222` |
+| withdraw | worker ×16 | 34 | 7 | 5 | 5 | 0 | 4 | 17 | 15 | 0 | 0 | 0 | 12 | 63 | `8868667676` |
+| withdraw | control ×16 | 3 | 0 | 0 | 3 | 0 | 2 | 6 | 78 | 0 | 0 | 0 | 8 | 31 | `1111101111` |
+| announce | worker ×16 | 29 | 9 | 3 | 5 | 0 | 4 | 21 | 13 | 0 | 0 | 0 | 17 | 58 | `7878747567` |
+| announce | control ×16 | 3 | 0 | 0 | 4 | 0 | 2 | 8 | 70 | 0 | 0 | 0 | 12 | 35 | `2222111111` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| load | n14 | 80 (79) | 75 (77) | 194 (44) | 68 (60) | 3 (3) |
+| join | n15 | 75 (79) | 1501 (1564) |  | 54 (55) | 27 (19) |
+| burst | n1 | 79 (79) | 775 (771) | 23 (9) | 51 (48) | 30 (31) |
+| burst-wide | n4 | 80 (79) | 926 (905) | 4 (8) | 52 (52) | 27 (28) |
+| withdraw | n1 | 79 (79) | 2093 (2050) | 0 (0) | 58 (54) | 17 (17) |
+| announce | n12 | 77 (79) | 1347 (1400) | 0 (0) | 49 (50) | 21 (21) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| load | `rib::loc_rib` 16, `rib::export` 13, `rib::select` 10, `mi_` 8, `core` 5, `memmove` 5, `other` 4, `alloc` 4 |
+| join | `node::sessions` 19, `rib::export` 13, `mi_` 9, `memmove` 7, `core` 6, `alloc` 5, `other` 5, `tcp::send` 5 |
+| burst | `node::sessions` 13, `rib::export` 10, `mi_` 9, `rib::loc_rib` 8, `alloc` 6, `core` 6, `other` 4, `memmove` 4 |
+| burst-wide | `node::sessions` 13, `rib::export` 12, `mi_` 9, `rib::loc_rib` 8, `alloc` 6, `core` 5, `other` 4, `memmove` 4 |
+| withdraw | `rib::export` 16, `node::sessions` 12, `mi_` 9, `rib::loc_rib` 9, `core` 6, `memmove` 5, `alloc` 5, `other` 4 |
+| announce | `rib::export` 15, `node::sessions` 13, `rib::loc_rib` 9, `mi_` 8, `alloc` 6, `core` 5, `memmove` 5, `rib::select` 4 |
+
+### `kestrel-sites --signed --nodes 6`, seed 672: passed, with 594 s stolen in 146 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | 10.99 s |  | 4.43 | 10.95 / 10.96 / 10.99 | 82 | 7.4 / 1.4 / 15.1 / 8.1 | 1.0 / 1.61 |
+| join | 23.78 s |  |  | 22.94 / 23.62 / 23.78 | 381 | 16.1 / 2.8 / 5.3 / 7.8 | 25.3 / 0.58 |
+| trickle | 76.7 / 236.2 ms |  | 19.97 | 20.02 / 20.03 / 20.03 | 79 | 3.9 / 0.9 / 23.6 / 3.6 | 0.1 / 0.10 |
+| burst | 2345.0 / 3897.3 ms |  | 11.86 | 12.48 / 12.72 / 12.75 | 204 | 16.0 / 4.5 / 4.9 / 6.6 | 9.2 / 1.12 |
+| site-lost | 379.4 / 1197.1 ms |  | 10.19 | 10.33 / 10.65 / 11.11 | 194 | 16.2 / 6.6 / 6.0 / 3.1 | 10.7 / 0.96 |
+| peel | 27.93 s |  | 11.94 | 27.71 / 27.72 / 27.93 | 490 | 17.6 / 3.4 / 8.5 / 2.4 | 34.8 / 1.53 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| load | worker ×6 | 20 | 0 | 0 | 0 | 0 | 5 | 4 | 67 | 0 | 0 | 0 | 5 | 27 | `5413212222` |
+| load | worker-1 ×6 | 14 | 0 | 0 | 2 | 0 | 5 | 5 | 58 | 7 | 0 | 0 | 9 | 22 | `5275101110` |
+| load | worker-2 ×6 | 5 | 0 | 0 | 4 | 0 | 7 | 6 | 63 | 0 | 0 | 0 | 15 | 18 | `3312111211` |
+| load | worker-3+ ×18 | 5 | 0 | 0 | 0 | 0 | 3 | 4 | 77 | 0 | 0 | 0 | 10 | 19 | `2122000000` |
+| join | worker-2 ×6 | 6 | 0 | 0 | 4 | 0 | 6 | 31 | 35 | 0 | 0 | 0 | 17 | 18 | `5554455552` |
+| join | worker-3+ ×18 | 16 | 0 | 0 | 0 | 0 | 5 | 29 | 35 | 0 | 0 | 0 | 14 | 24 | `5654555552` |
+| join | sender ×18 | 5 | 37 | 10 | 0 | 0 | 3 | 21 | 0 | 15 | 0 | 0 | 9 | 57 | `9994557994` |
+| burst | worker ×6 | 24 | 0 | 0 | 0 | 0 | 2 | 41 | 24 | 0 | 0 | 0 | 7 | 28 | `3768767675` |
+| burst | worker-1 ×6 | 10 | 0 | 0 | 2 | 0 | 3 | 39 | 33 | 3 | 0 | 0 | 10 | 15 | `4666565642` |
+| burst | worker-2 ×6 | 8 | 0 | 0 | 5 | 0 | 5 | 49 | 19 | 0 | 0 | 0 | 13 | 19 | `5667777774` |
+| burst | worker-3+ ×18 | 17 | 0 | 0 | 0 | 0 | 4 | 41 | 26 | 0 | 0 | 0 | 11 | 27 | `5667666664` |
+| burst | control ×6 | 4 | 0 | 0 | 4 | 0 | 3 | 13 | 62 | 0 | 0 | 0 | 14 | 18 | `2222222221` |
+| burst | sender ×18 | 4 | 25 | 7 | 0 | 0 | 2 | 37 | 0 | 20 | 0 | 0 | 5 | 45 | `3768888896` |
+| site-lost | worker ×4 | 28 | 0 | 0 | 0 | 0 | 3 | 27 | 36 | 0 | 0 | 0 | 7 | 33 | `3667765553` |
+| site-lost | worker-1 ×4 | 18 | 0 | 0 | 3 | 0 | 4 | 35 | 29 | 2 | 0 | 0 | 9 | 26 | `5655556664` |
+| site-lost | worker-2 ×4 | 13 | 0 | 0 | 7 | 0 | 6 | 41 | 21 | 0 | 0 | 0 | 13 | 26 | `6775577774` |
+| site-lost | worker-3+ ×12 | 31 | 0 | 0 | 0 | 0 | 4 | 35 | 22 | 0 | 0 | 0 | 7 | 44 | `6766778874` |
+| site-lost | sender ×12 | 6 | 42 | 12 | 0 | 0 | 3 | 22 | 0 | 12 | 0 | 0 | 3 | 66 | `6788999996` |
+| peel | worker ×4 | 14 | 0 | 0 | 0 | 0 | 2 | 6 | 75 | 0 | 0 | 0 | 3 | 19 | `2321111132` |
+| peel | worker-2 ×4 | 10 | 0 | 0 | 7 | 0 | 7 | 14 | 44 | 0 | 0 | 0 | 16 | 26 | `4433342354` |
+| peel | worker-3+ ×12 | 37 | 0 | 0 | 0 | 0 | 5 | 14 | 33 | 0 | 0 | 0 | 11 | 45 | `5555554565` |
+| peel | sender ×12 | 8 | 55 | 16 | 0 | 0 | 4 | 6 | 0 | 9 | 0 | 0 | 2 | 86 | `9788998999` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| load | n0 | 210 (210) | 181 (181) | 118 (113) | 23 (24) | 3 (4) |
+| join | n3 | 210 (210) | 4040 (4030) |  | 55 (56) | 23 (21) |
+| trickle | n5 (leader) | 205 (210) | 14 (15) | 0 (0) | 10 (10) | 2 (3) |
+| burst | n1 | 211 (210) | 1414 (1417) | 11 (20) | 40 (39) | 32 (34) |
+| site-lost | n1 (leader) | 310 (316) | 2490 (2528) | 23 (156) | 64 (65) | 19 (19) |
+| peel | n4 | 320 (316) | 8350 (8292) | 88 (47) | 86 (84) | 4 (6) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| load | `rib::select` 12, `rib::export` 11, `rib::loc_rib` 11, `mi_` 8, `node::sessions` 6, `memmove` 5, `rib::adj_in` 5, `core` 4 |
+| join | `node::sessions` 27, `fearless_simd` 10, `tcp::send` 10, `memmove` 7, `mi_` 6, `other` 4, `core` 4, `alloc` 3 |
+| trickle | `node::sessions` 26, `mi_` 8, `alloc` 6, `other` 6, `tcp::send` 5, `core` 5, `memmove` 4, `std` 2 |
+| burst | `node::sessions` 17, `rib::export` 12, `mi_` 9, `memmove` 6, `alloc` 6, `core` 5, `fearless_simd` 5, `tcp::send` 4 |
+| site-lost | `node::sessions` 18, `mi_` 8, `rib::export` 8, `alloc` 6, `memmove` 6, `tcp::send` 6, `fearless_simd` 5, `core` 5 |
+| peel | `node::sessions` 29, `tcp::send` 10, `fearless_simd` 8, `mi_` 6, `memmove` 5, `core` 5, `alloc` 5, `rib::export` 4 |
+
+### `services`, seed 67103: passed, with 321 s stolen in 74 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| connect | 31.42 s |  |  | 30.62 / 31.33 / 31.42 | 378 | 12.0 / 5.7 / 8.9 / 5.4 | 21.0 / 7.71 |
+| burst | 38.4 / 193.3 ms |  |  | 10.05 / 10.05 / 10.06 | 175 | 17.4 / 5.4 / 8.3 / 0.9 | 4.7 / 1.42 |
+| relabel | 294.9 / 562.2 ms |  |  | 0.59 / 0.60 / 0.60 | 6 | 8.8 / 8.8 / 14.3 / 0.2 | 0.4 / 0.07 |
+| add-target | 19.4 / 21.2 ms |  |  | 0.02 / 0.02 / 0.02 | 1 | 2.6 / 0.0 / 29.2 / 0.1 | 0.0 / 0.00 |
+| drop-target | 17.5 / 18.8 ms |  |  | 0.02 / 0.02 / 0.02 | 1 | 1.9 / 1.4 / 28.5 / 0.2 | 0.0 / 0.00 |
+| pe-dies | 163.7 / 366.3 ms |  |  | 0.38 / 0.38 / 0.38 | 6 | 14.6 / 7.7 / 9.4 / 0.4 | 0.3 / 0.04 |
+| pe-returns | 254.2 / 425.5 ms |  |  | 0.44 / 0.45 / 0.49 | 5 | 11.1 / 6.1 / 14.7 / 0.2 | 0.4 / 0.08 |
+| mac-moves | 154.4 / 217.9 ms |  |  | 0.22 / 0.22 / 0.22 | 3 | 12.1 / 2.2 / 7.4 / 10.3 | 0.1 / 0.05 |
+| unicast | 7.78 s |  |  | 7.78 / 7.78 / 7.78 | 52 | 6.6 / 3.9 / 6.4 / 15.2 | 1.5 / 0.14 |
+| mass-withdraw | 30.7 / 122.6 ms |  |  | 2.62 / 2.62 / 2.62 | 31 | 11.7 / 5.2 / 9.6 / 5.5 | 1.8 / 0.20 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| connect | worker ×5 | 62 | 0 | 0 | 0 | 0 | 15 | 11 | 5 | 0 | 0 | 0 | 6 | 81 | `7899999996` |
+| connect | worker-1 ×5 | 15 | 0 | 0 | 1 | 0 | 5 | 15 | 29 | 29 | 0 | 0 | 7 | 21 | `6663112330` |
+| connect | worker-2 ×5 | 13 | 0 | 0 | 8 | 0 | 7 | 16 | 37 | 0 | 0 | 0 | 18 | 30 | `5554334443` |
+| connect | worker-3+ ×15 | 18 | 5 | 2 | 0 | 0 | 4 | 15 | 44 | 0 | 0 | 0 | 12 | 31 | `5564334441` |
+| burst | worker ×5 | 76 | 0 | 0 | 0 | 0 | 4 | 12 | 6 | 0 | 0 | 0 | 1 | 81 | `8999999999` |
+| burst | worker-1 ×5 | 24 | 0 | 0 | 6 | 0 | 5 | 24 | 19 | 12 | 0 | 0 | 10 | 35 | `5655555555` |
+| burst | worker-2 ×5 | 22 | 0 | 0 | 16 | 0 | 9 | 23 | 19 | 0 | 0 | 0 | 11 | 47 | `6767776776` |
+| burst | worker-3+ ×15 | 35 | 7 | 3 | 0 | 0 | 4 | 26 | 20 | 0 | 0 | 0 | 6 | 50 | `6777777777` |
+| burst | control ×5 | 9 | 0 | 0 | 7 | 0 | 3 | 8 | 62 | 0 | 0 | 0 | 11 | 40 | `2222222222` |
+| burst | forwarder ×5 | 4 | 5 | 1 | 3 | 0 | 3 | 19 | 2 | 0 | 52 | 0 | 10 | 17 | `3333333333` |
+| unicast | worker ×5 | 15 | 0 | 0 | 0 | 0 | 5 | 9 | 50 | 1 | 0 | 0 | 20 | 20 | `4532122122` |
+| unicast | worker-2 ×5 | 4 | 0 | 0 | 7 | 0 | 6 | 12 | 41 | 0 | 0 | 0 | 30 | 17 | `4333222222` |
+| unicast | worker-3+ ×15 | 10 | 7 | 1 | 0 | 0 | 3 | 10 | 46 | 0 | 0 | 0 | 24 | 23 | `4432222223` |
+| mass-withdraw | worker ×5 | 40 | 0 | 0 | 0 | 0 | 6 | 10 | 42 | 1 | 0 | 0 | 0 | 47 | `5655546762` |
+| mass-withdraw | worker-1 ×5 | 18 | 0 | 0 | 3 | 0 | 5 | 12 | 48 | 7 | 0 | 0 | 8 | 29 | `4434443321` |
+| mass-withdraw | worker-2 ×5 | 12 | 0 | 0 | 8 | 0 | 8 | 13 | 38 | 0 | 0 | 0 | 21 | 30 | `4444333542` |
+| mass-withdraw | worker-3+ ×15 | 24 | 8 | 2 | 0 | 0 | 4 | 12 | 42 | 0 | 0 | 0 | 9 | 51 | `5555544542` |
+| mass-withdraw | control ×5 | 3 | 0 | 0 | 3 | 0 | 2 | 4 | 80 | 0 | 0 | 0 | 7 | 17 | `1111101100` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| connect | n1 (leader) | 240 (240) |  |  | 79 (79) | 13 (11) |
+| burst | n3 | 240 (240) |  |  | 81 (81) | 12 (12) |
+| unicast | n4 | 238 (239) |  |  | 21 (22) | 9 (9) |
+| mass-withdraw | n4 | 238 (240) |  |  | 46 (46) | 10 (11) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| connect | `node::sessions` 16, `rib::loc_rib` 12, `rib::export` 12, `mi_` 8, `core` 7, `memmove` 6, `alloc` 4, `rib::select` 4 |
+| burst | `node::sessions` 16, `rib::export` 13, `mi_` 11, `core` 8, `rib::loc_rib` 6, `alloc` 5, `memmove` 5, `rib::select` 3 |
+| unicast | `node::sessions` 22, `mi_` 11, `rib::export` 10, `rib::loc_rib` 8, `core` 7, `alloc` 6, `memmove` 4, `smallvec` 4 |
+| mass-withdraw | `node::sessions` 18, `rib::export` 12, `mi_` 10, `rib::select` 7, `core` 6, `rib::loc_rib` 5, `memmove` 5, `alloc` 4 |
+
+
+## Why the last were last
+
+**No phase has a long tail.** The last node ended at most 0.5 s after the 90% mark, and under 5% of the phase. All nodes export from one log, so they end together.
+The last one had a median share of sessions and bytes, and was seldom the same one. In `kestrel`'s join it had stood longer in the run queue: 27% against 19%.
+
+For the same reason, a node that is slow with *input* delays everybody, and shows as no tail. In `kestrel`'s load the three owners of full feeds ran for 72 to 79% of the time, and the median node for 60%.
+
+## What to speed up first
+
+1. **Applying and exporting, which have one thread on each node.** In `services`' connect and burst that thread slept for 5 to 6% of the time, and the deciding thread for 31 to 58%.
+   Half of the deciding thread's sleep in the connect is on a lock, probably the Loc-RIB's. In `kestrel`'s flaps the one worker slept for 13 to 15%, while 8 or 9 cores idled.
+   So split that work over threads, and make a route cheaper: a flap costs the nodes 7 to 13 times the processor time of `limit`. No function of ours has over 6%, so tuning one will not do.
+2. **The coordination of a load between sites.** This is the one bulk phase that mostly waits, and the furthest from its limit. The routing threads slept for 63 to 77%, and 15 cores idled.
+   All input was acknowledged after 4.4 s of 11, and from then on hardly any thread was awake for 30%. First trace what the [rounds](merging-floods.md) and barriers wait for.
+3. **The cost of a signed frame.** A join took 22 µs for each, against 9.5. Its burst fills the machine: routing and sender threads stood in the run queue for 37 to 49% of the time.
+   But 44% of the nodes' processor time in the join, and 29% in the burst, is the peers' kernel. Judge any gain on separate machines too.
+4. **A burst's headroom.** With a third of the cores stolen, `kestrel`'s p99 went from 26 ms to 7 s. Its busiest thread was then the Raft leader's, at 53%, which more nodes cannot share.
+
+Disks took no time that shows, and spreading or repeating slow nodes' work would gain under 5%. `kestrel`'s join and the trickle between sites are within twice their limits.
+`carrier` was not run, and should be the next row.

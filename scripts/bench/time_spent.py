@@ -22,9 +22,12 @@ from threads import Recording, Thread
 
 SCENARIOS = ["kestrel", "kestrel-sites --signed --nodes 6", "services"]
 KINDS_OF_WORK = [threads.USER, *threads.KERNEL_WORK]
-KINDS_OF_SLEEP = {"poll": "poll|select", "futex": "futex", "disk wait": "jbd2|folio_wait|io_schedule|fsync", "other": ""}
-# Threads that ran for less of a phase than this are left out.
-LEAST_SHARE = 0.05
+# By the kernel's function. A thread in `poll` waits for input or its next deadline, and one in `futex` for a lock or a queue.
+KINDS_OF_SLEEP = {"poll": "poll", "futex": "futex", "pause": "nanosleep", "disk, other": ""}
+# Threads are left out unless one of their name ran for so much of a phase.
+LEAST_SHARE = 0.15
+# A shorter phase has too few readings to show shares.
+LEAST_LENGTH_S = 1
 
 Json = dict[str, Any]
 
@@ -99,21 +102,23 @@ class Phase:
             took(limit) if limit else "",
             f"{input_s:.2f}" if input_s else "",
             " / ".join(f"{self.done_s(it):.2f}" for it in (0.5, 0.9, 1)),
-            f"{nodes:.1f} / {cores - idle - stolen - nodes:.1f} / {idle:.1f} / {stolen:.2f}",
+            f"{self.report['cpu_s']:.0f}",
+            f"{nodes:.1f} / {cores - idle - stolen - nodes:.1f} / {idle:.1f} / {stolen:.1f}",
             f"{self.report['bytes_to_peers'] / 1e9:.1f} / {self.report['bytes_between_nodes'] / 1e9:.2f}",
         ]
 
     def shares(self) -> Iterable[list[str]]:
-        for name in sorted({it.name for it in self.threads}, key=lambda it: (not it.startswith("worker"), it)):
-            alike = [it for it in self.threads if it.name == name]
+        for name in sorted(set(map(role, self.threads)), key=lambda it: (not it.startswith("worker"), it)):
+            alike = [it for it in self.threads if role(it) == name]
             if (busiest := max(map(self.ran, alike))) < LEAST_SHARE:
                 continue
             ran = statistics.mean(map(self.ran, alike))
             queued = statistics.mean(self.span.rate(it.readings, "queued_s") for it in alike)
             work = Counter(sample.work for it in alike for sample in it.samples if self.span.holds(sample.at_s))
             places = (reading.sleeps_in for it in alike for reading in it.readings if self.span.holds(reading.at_s))
-            sleep = Counter(kind_of_sleep(it) for it in places if it != "0")
-            shares = [*split(ran, work, KINDS_OF_WORK), queued, *split(1 - ran - queued, sleep, KINDS_OF_SLEEP)]
+            slept = split(1, Counter(map(kind_of_sleep, places)), KINDS_OF_SLEEP)
+            # The scheduler counts no time in which a thread that is awake waits for the virtual machine's host.
+            shares = [*split(ran, work, KINDS_OF_WORK), queued, *slept, max(1 - ran - queued - sum(slept), 0)]
             yield [self.name, f"{name} ×{len(alike)}", *(f"{100 * it:.0f}" for it in [*shares, busiest]), self.course(alike)]
 
     def course(self, alike: list[Thread]) -> str:
@@ -138,7 +143,7 @@ class Phase:
 
         last, columns = self.nodes[-1], zip(*map(figures, self.nodes), strict=True)
         name = last.name + (" (leader)" if last.name == self.report["by_peer"]["leader"] else "")
-        return [self.name, name, *(f"{it[-1]:.0f} ({statistics.median(it):.0f})" for it in columns)]
+        return [self.name, name, *(f"{it[-1]:.0f} ({statistics.median(it):.0f})" if any(it) else "" for it in columns)]
 
 
 def took(report: Json) -> str:
@@ -147,13 +152,20 @@ def took(report: Json) -> str:
     return f"{report['converged_s']:.2f} s"
 
 
+def role(thread: Thread) -> str:
+    """From the fourth on, a node's routing threads all run sessions."""
+    return re.sub(r"worker-([3-9]|\d\d)", "worker-3+", thread.name)
+
+
 def kind_of_sleep(function: str) -> str:
+    if function == "0":
+        return "awake"
     return next(kind for kind, pattern in KINDS_OF_SLEEP.items() if re.search(pattern, function))
 
 
 def module_of(function: str) -> str:
     ours = re.search(r"stratus_?(\w*::\w+)", function)
-    library = re.search(r"\w+(?=::)|^mi_|mem(?=cpy|move|set|cmp)", function.lstrip("_"))
+    library = re.search(r"\w+(?=::)|^mi_|mem(cpy|move|set|cmp)", function.lstrip("_"))
     return ours[1].lstrip(":") if ours else library[0] if library else "other"
 
 
@@ -180,10 +192,11 @@ class Outcome:
         phases = [it for it in phases if it.nodes]
         print(f"### {self.title}\n")
         times = ["phase", "time, or p50 / p99", "`limit`", "input taken, s", "half / 90% / last node, s"]
-        machine = ["cores: nodes / rest / idle / stolen", "GB: to peers / between nodes"]
+        machine = ["nodes' cpu s", "cores: nodes / rest / idle / stolen", "GB: to peers / between nodes"]
         print_table([*times, *machine], (it.times(self.limits.get(it.name, {})) for it in phases))
-        shares = ["phase", "threads, % of their time", *KINDS_OF_WORK, "run queue", *KINDS_OF_SLEEP, "busiest ran", "awake"]
-        print_table(shares, (row for it in phases for row in it.shares()))
+        shares = ["phase", "threads, % of their time", *KINDS_OF_WORK, "run queue", *KINDS_OF_SLEEP, "uncounted"]
+        phases = [it for it in phases if it.span.length_s >= LEAST_LENGTH_S]
+        print_table([*shares, "busiest ran", "awake by tenth"], (row for it in phases for row in it.shares()))
         last = ["phase", "last node (median)", "sessions", "MB sent", "k routes in", "busiest thread ran, %", "queued, %"]
         print_table(last, (it.last() for it in phases))
         print_table(["phase", "% of the nodes' user time"], (it.code() for it in phases))
