@@ -37,7 +37,7 @@ def lints() -> list[Job]:
         *(Job(f"lint {name}", f"scripts/lint.sh {name}") for name in names),
         # These share a folder, and so a lock, with the tests' build.
         Job("lint clippy", "scripts/lint.sh clippy", after=[TEST_BUILD]),
-        Job("tests of the documentation", "cargo test --locked --workspace --doc", after=["lint clippy"]),
+        Job("tests of the documentation", "cargo test --locked --workspace --doc", after=[TEST_BUILD]),
         Job("tests of the queue", "python3 -m unittest discover -s scripts/checks", cores=1),
     ]
 
