@@ -44,8 +44,8 @@ Nine restarts of a majority beside a living node (`HOW=own`) took 3.2 to 4.7 s w
 
 ## A signed notice on the segment
 
-**The fix.** Under `link` steering, every node broadcasts the label of its last [secret](../secret-after-removal.md) on the peers' segment four times a second, with a nonce. A member of another generation that has a leader and a later
-secret answers, with a MAC under the asker's secret (`safety/challenge.rs`). The asker then ends its generation, and founds none for ten minutes, unless it gets a later record. `cluster create` now draws a first secret.
+**The fix.** Under `link` steering, every node broadcasts the label of its last [secret](../secret-after-removal.md) on the peers' segment four times a second, with a nonce and its voters. A member of another generation that has a leader and a later
+secret, and [lacks most of those voters](bug-1932-clone-ends-the-cluster.md), answers, with a MAC under the asker's secret (`safety/challenge.rs`). The asker then ends its generation, and founds none for ten minutes, unless it gets a later record. `cluster create` now draws a first secret.
 
 Unlike the attempt above, only proof holds a node, and nobody waits for silence.
 
@@ -59,7 +59,7 @@ Unlike the attempt above, only proof holds a node, and nobody waits for silence.
 **The test.** Those of `challenge.rs`, and the case's three forms. The cases of bugs 216, 1670 and 1671 pass.
 
 **The cost.** A thread, and four broadcasts a second from each node. Whoever has a current backup and a port on the peers' segment can end the cluster's generation; such a host could already take the service address by ARP.
-If a full copy of the cluster runs beside it on the same address, and a node is removed from the copy, the copy is the one that survives.
+If a full copy of the cluster runs beside it on the same address, and most of the nodes are removed from the copy, the copy is the one that survives.
 
 **What is left.** Images have just what a cold start has under `routed` steering, and while the real cluster is down. So have those of a cluster that was created without a secret, from before its first removal,
-and those from the moments of a removal. An image of an earlier release asks nothing. A port that forwards late is [bug 1672](bug-1672-images-form-before-their-port-is-up.md).
+those from the moments of a removal, and those at least half of whose voters are still members by name. An image of an earlier release asks nothing. A port that forwards late is [bug 1672](bug-1672-images-form-before-their-port-is-up.md).

@@ -67,7 +67,7 @@ fn exchange(
     let send = move |to: &[u8], body: Vec<u8>| {
         socket.send(&[to, &interface.mac, &ETHER_TYPE.to_be_bytes(), &body].concat())
     };
-    let (nonce, mut buffer, mut frames) = (rand::random(), [0; 128], 0);
+    let (nonce, mut buffer, mut frames) = (rand::random(), [0; 1514], 0);
     if let Some(question) = credentials.question(service, nonce) {
         send(&BROADCAST, question)?;
     }

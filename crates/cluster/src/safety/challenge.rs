@@ -4,11 +4,13 @@
 //! has a later [secret](super::secrets) than its own, and a cluster that has proves it with the asker's secret.
 //!
 //! Nobody can keep the real cluster down that way: a stranger has no secret, and a removed node lacks the last one.
-//! From a removal until that secret is saved, the cluster does not ask.
+//! From a removal until that secret is saved, the cluster does not ask. A clone that has dropped some nodes has a later secret too,
+//! so only an asker most of whose voters have been removed is answered.
 
 use std::hash::Hasher;
 use std::net::IpAddr;
 
+use ids::NodeId;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher24};
 
@@ -22,6 +24,8 @@ struct Packet {
     is_answer: bool,
     label: u64,
     nonce: Nonce,
+    /// The asker's.
+    voters: Vec<NodeId>,
     tag: [u8; 16],
 }
 
@@ -32,6 +36,7 @@ pub struct Superseded(pub(crate) u64);
 /// What a node asks and answers with, as of some moment.
 pub struct Credentials {
     pub(crate) secrets: Secrets,
+    pub(crate) voters: Vec<NodeId>,
     pub(crate) generation: Option<u64>,
     /// Only a cluster that runs may end another generation. A restarted node would end its own, at a member that lags.
     pub(crate) has_majority: bool,
@@ -41,33 +46,45 @@ impl Credentials {
     /// `service` is the service address. A copy of the cluster that was given another is no rival.
     pub fn question(&self, service: IpAddr, nonce: Nonce) -> Option<Vec<u8>> {
         let secret = self.secrets.exclusive()?;
-        Some(encode(&self.packet(false, secret, service, nonce)))
+        let question = self.packet(false, secret, service, nonce, &self.voters);
+        Some(encode(&question))
     }
 
-    /// The answer to a question from another generation with an earlier secret.
+    /// The answer to a question from another generation with an earlier secret, and mostly former nodes.
     pub fn answer(&self, service: IpAddr, question: &[u8]) -> Option<Vec<u8>> {
         let asked = decode(question).filter(|it| !it.is_answer && self.has_majority)?;
         let secret = self.secrets.superseded(asked.label)?;
-        let is_own = self.packet(false, secret, service, asked.nonce).tag == asked.tag;
-        (!is_own).then(|| encode(&self.packet(true, secret, service, asked.nonce)))
+        let packet =
+            |is_answer| self.packet(is_answer, secret, service, asked.nonce, &asked.voters);
+        let removed = asked.voters.iter().filter(|it| !self.voters.contains(it));
+        let is_image = removed.count() > asked.voters.len() / 2 && packet(false).tag != asked.tag;
+        is_image.then(|| encode(&packet(true)))
     }
 
     /// What `answer` proves, if it is for the question with this `nonce`.
     pub fn verify(&self, service: IpAddr, nonce: Nonce, answer: &[u8]) -> Option<Superseded> {
         let secret = self.secrets.exclusive()?;
-        let is_right = decode(answer)?.tag == self.packet(true, secret, service, nonce).tag;
-        is_right.then_some(Superseded(secret.label))
+        let expected = self.packet(true, secret, service, nonce, &self.voters);
+        (decode(answer)?.tag == expected.tag).then_some(Superseded(secret.label))
     }
 
     /// A question's tag only lets the asker's own generation recognise it.
-    fn packet(&self, is_answer: bool, secret: Secret, service: IpAddr, nonce: Nonce) -> Packet {
+    fn packet(
+        &self,
+        is_answer: bool,
+        secret: Secret,
+        service: IpAddr,
+        nonce: Nonce,
+        voters: &[NodeId],
+    ) -> Packet {
         let generation = self.generation.filter(|_| !is_answer);
         let mut mac = SipHasher24::new_with_key(&secret.value);
-        mac.write(&encode(&(is_answer, service, nonce, generation)));
+        mac.write(&encode(&(is_answer, service, nonce, voters, generation)));
         Packet {
             is_answer,
             label: secret.label,
             nonce,
+            voters: voters.to_vec(),
             tag: mac.finish128().as_bytes(),
         }
     }
@@ -90,6 +107,7 @@ mod tests {
     const SERVICE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
     const NONCE: Nonce = [7; 16];
 
+    /// Each secret stands for the replacement of all nodes.
     fn node(secrets: &[u8], generation: u64) -> Credentials {
         let mut all = Secrets::default();
         for &entropy in secrets {
@@ -98,6 +116,7 @@ mod tests {
         }
         Credentials {
             secrets: all,
+            voters: vec![NodeId(secrets.iter().map(|&it| u64::from(it)).sum())],
             generation: Some(generation),
             has_majority: true,
         }
@@ -125,6 +144,19 @@ mod tests {
             ..real
         };
         assert!(!is_ended_by(&image, &restarted));
+    }
+
+    /// Bug 1932.
+    #[test]
+    fn a_clone_that_has_kept_half_of_the_nodes_does_not_end_the_cluster() {
+        let with = |nodes: u64, secrets, generation| Credentials {
+            voters: (0..nodes).map(NodeId).collect(),
+            ..node(secrets, generation)
+        };
+        for (nodes, kept, is_ended) in [(3, 2, false), (4, 2, false), (5, 3, false), (5, 2, true)] {
+            let (real, clone) = (with(nodes, &[1], 10), with(kept, &[1, 2], 20));
+            assert_eq!(is_ended_by(&real, &clone), is_ended, "{kept} of {nodes}");
+        }
     }
 
     #[test]
