@@ -135,7 +135,8 @@ fn lack_of_room(
     (resident_bytes.min(budget_bytes) > room_bytes).then(|| {
         format!(
             "it shares its machine with an old node whose budget leaves {} MiB, and takes {} MiB already; \
-             set `memory.budget_mib` to {} or less on the old cluster, or use larger machines",
+             set `memory.budget_mib` to {} or less on the old cluster, where peers can then be closed if \
+             `routes:` in `show cluster` passes 50%, or use larger machines",
             room_bytes >> 20,
             resident_bytes >> 20,
             (usable_bytes / 2) >> 20
