@@ -15,8 +15,8 @@ Each looks like dead peers or an outage of the router, so the rule is to do what
 2. Once the node holds nothing, and its ingress has been gone for 250 ms (1 s under `routed`), every session probes its peer. If no more are silent than before, the node may stop.
 3. If more fall silent, and ingress has failed over or 5 s have passed, the node works again for 10 s. Ingress failover then reaches it, and leaves its usual evidence against the others.
    With that evidence a new drain is undone, and SIGTERM waits. Without it the peers are dead, and a second attempt counts them as silent before.
-   If that fails too, the drain is undone all the same, and SIGTERM tries again after a minute.
-4. A drained node is recalled while no node is known to reach the peers of an IP version. After 10 s without such a doubt its drain resumes, with the same check. If that fails, the node works until the operator drains it again.
+   In that attempt silent peers get up to 10 s to answer, by their hold time ([bug 1930](bugs/bug-1930-flapping-peer-fails-a-drain.md)). If it fails too, the drain is undone all the same, and SIGTERM tries again after a minute.
+4. A drained node is recalled while no node is known to reach the peers of an IP version. That takes [several silent peers](bugs/bug-1931-sole-peer-bars-departures.md), and recalls [two nodes at most](bugs/bug-1933-recalled-nodes-hold-all-copies.md). After 10 s without such a doubt its drain resumes, with the same check. If that fails, the node works until the operator drains it again.
 
 The times and the allowance for crowds of over 5,000 peers are those of ingress failover. The failure detector has no new rule.
 
@@ -40,6 +40,7 @@ The command had been quick enough to say "can be stopped" first. A node whose pr
 
 - Silent peers are counted, not named. If a dead peer's session ends during the drain, that hides one peer which a filter cuts off.
 - A peer that dies during a drain delays it by about 12 s, and the work moves twice.
-- While every peer of an IP version is silent, a drain ends as a last resort, until the sessions time out. `--force` overrides that.
+- A peer that falls silent in both attempts, and stays so for over 10 s in the second, fails a drain and delays SIGTERM by a minute. At a hold time of 9 s any second of silence does.
+- While an IP version has several peers and all are silent, a drain waits until the sessions time out. If a node is drained, so does every SIGTERM. `--force` overrides that for a drain.
 - `node remove` has no such check, as a removed node cannot be recalled.
 - In the simulator, sessions end under `routed` if two racks of three drop TCP, or everything, in both directions. They do so without a drain too.

@@ -156,17 +156,25 @@ pub struct PeerCensus {
     pub probes: u32,
     /// Those with [`Answers::Awaited`].
     pub awaited: u32,
-    /// Those with [`Answers::None`].
-    pub silent: u32,
+    /// Those with [`Answers::None`], of IPv4 and of IPv6.
+    pub silent: [u32; 2],
+    /// The shortest hold time among the silent sessions that have one, in seconds.
+    pub shortest_hold_time: Option<u16>,
 }
 
 impl PeerCensus {
+    pub(crate) fn all_silent(self) -> u32 {
+        self.silent[0].saturating_add(self.silent[1])
+    }
+
     /// That of both sets of sessions.
     pub fn and(self, other: PeerCensus) -> PeerCensus {
+        let hold_times = [self.shortest_hold_time, other.shortest_hold_time];
         PeerCensus {
             probes: self.probes.min(other.probes),
             awaited: self.awaited.saturating_add(other.awaited),
-            silent: self.silent.saturating_add(other.silent),
+            silent: [0, 1].map(|ip| self.silent[ip].saturating_add(other.silent[ip])),
+            shortest_hold_time: hold_times.into_iter().flatten().min(),
         }
     }
 }

@@ -65,7 +65,7 @@ impl Stage {
             }
             PeerCheck::Due if !map.is_draining(node) => return None,
             PeerCheck::Due => {
-                let silent_before = census(view)?.silent;
+                let silent_before = census(view)?.all_silent();
                 return Some(PeerCheck::Moving { silent_before });
             }
             PeerCheck::Moving { silent_before } | PeerCheck::Probing { silent_before } => {
@@ -74,17 +74,21 @@ impl Stage {
         };
         let census = census(view)?;
         let allowed = silent_before + silent_by_chance(view.state.reports.session_count()) as u32;
-        self.silence_began = (census.silent > allowed).then(|| self.silence_began.unwrap_or(now));
+        self.silence_began =
+            (census.all_silent() > allowed).then(|| self.silence_began.unwrap_or(now));
         if let Some(began) = self.silence_began {
             // Only a node whose ingress has failed over is blamed when the peers answer again.
             let has_failed_over = map
                 .nodes
                 .values()
                 .any(|it| it.fault == Some(Fault::Unheard));
-            if !has_failed_over && now.since(began) < INGRESS_FAILOVER {
+            let silence = now.since(began);
+            if !has_failed_over && silence < INGRESS_FAILOVER
+                || view.state.was_recalled(node) && silence < last_wait(census)
+            {
                 return None;
             }
-            let peers = census.silent - silent_before;
+            let peers = census.all_silent() - silent_before;
             let node = view.name(node);
             tracing::warn!(
                 node,
@@ -96,7 +100,7 @@ impl Stage {
         if let PeerCheck::Probing { .. } = self.check {
             // A peer that lacks an answer to the probe is silent by then. On lossy paths some others are always awaited.
             let is_known =
-                census.silent + census.awaited <= allowed || now.since(self.began) >= RECENT;
+                census.all_silent() + census.awaited <= allowed || now.since(self.began) >= RECENT;
             let is_heard = is_known && census.probes == map.peer_probes;
             return is_heard.then_some(PeerCheck::Done);
         }
@@ -110,6 +114,13 @@ impl Stage {
         (now.since(self.ingress_left?) >= delay && !map.holds_anything(node))
             .then_some(PeerCheck::Probing { silent_before })
     }
+}
+
+/// How long silent peers get to answer before a check fails. One that only flaps is then heard without the node,
+/// and one that needs the node keeps most of its hold time for the recall.
+fn last_wait(census: PeerCensus) -> Duration {
+    let hold_time = Duration::from_secs(census.shortest_hold_time.unwrap_or(u16::MAX).into());
+    (hold_time.saturating_sub(RECALL) / 8).min(RECALL)
 }
 
 /// That of all sessions that are served, once their owners have answered this leader.

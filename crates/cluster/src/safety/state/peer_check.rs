@@ -6,12 +6,12 @@
 //! Peers that stay silent are dead, and do not count against the second attempt. If that fails too, the node is needed.
 //!
 //! A drained node is recalled too while no node is known to reach the peers. An outage of the router looks the same as a fault
-//! that spares only this node, so afterwards its drain is checked again.
+//! that spares only this node, so afterwards its drain is checked again. Fewer nodes are recalled than a session has copies.
 
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{NodeDetails, State};
+use super::{COPIES, NodeDetails, State};
 use crate::change::Change;
 use crate::map::Map;
 
@@ -50,6 +50,11 @@ impl State {
         (self.details.get(&node)).is_some_and(|it| it.asked_to_leave.is_some())
     }
 
+    /// Whether the check of `node` is past its first attempt.
+    pub(crate) fn was_recalled(&self, node: NodeId) -> bool {
+        self.details.get(&node).is_some_and(|it| it.was_recalled)
+    }
+
     pub(super) fn advance_peer_check(&mut self, map: &mut Map, node: NodeId, next: PeerCheck) {
         let Some(details) = self.details.get(&node) else {
             return;
@@ -76,6 +81,9 @@ impl State {
     /// Begins, rewinds and ends checks as the new `map` requires.
     pub(super) fn review_peer_checks(&mut self, map: &Map) {
         let has_peers = map.has_sessions() && map.duty.speaks();
+        // The operator has been told that these can be stopped, and may cut the power of all at once.
+        let is_back = |it: &&NodeDetails| it.has_passed_drain() && it.peer_check != PeerCheck::Done;
+        let mut recalled = self.details.values().filter(is_back).count();
         for (&node, it) in &mut self.details {
             let is_departing = (it.drained_by_operator || it.asked_to_leave.is_some())
                 && !(it.drained_by_operator && it.drain_is_forced || it.released);
@@ -87,10 +95,13 @@ impl State {
             it.peer_check = match it.peer_check {
                 _ if is_moot => PeerCheck::Done,
                 check if check.keeps_working() => check,
-                PeerCheck::Done if is_doubted => PeerCheck::Recalled,
-                _ if is_doubted => PeerCheck::Failed,
+                PeerCheck::Done if is_doubted && recalled + 1 < COPIES => {
+                    recalled += 1;
+                    PeerCheck::Recalled
+                }
                 // A last resort for a proven fault goes back to rest when the probes pass again.
                 PeerCheck::Done if it.drained_by_operator => PeerCheck::Done,
+                _ if is_doubted => PeerCheck::Failed,
                 _ if !self.map.is_draining(node) => PeerCheck::Due,
                 check => check,
             };

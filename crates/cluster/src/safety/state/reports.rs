@@ -48,7 +48,7 @@ pub(crate) enum Doubt {
     NoProbes,
     /// Probes blame some nodes, and no peer answers the others. Across a cut, probes cannot tell which side has the router.
     NoAnswers,
-    /// No peer answers, and a drained node has not been tried, or has not helped so far.
+    /// Several peers are silent and none answers, and a drained node has not been tried, or has not helped so far.
     Silence,
 }
 

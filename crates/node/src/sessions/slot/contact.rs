@@ -80,7 +80,10 @@ impl Slots {
             let answers = session.transport.answers(now);
             contact.answers[version] = answers;
             contact.census.awaited = u32::from(answers == Answers::Awaited);
-            contact.census.silent = u32::from(answers == Answers::None);
+            if answers == Answers::None {
+                contact.census.silent[version] = 1;
+                contact.census.shortest_hold_time = (hold_time > 0).then_some(hold_time);
+            }
         }
         if !(self.view.config.steering.on_link.iter()).any(|it| it.contains(&peer)) {
             contact.delivered_at[version] = Some(session.transport.delivered_at());
