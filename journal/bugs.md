@@ -1026,11 +1026,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1890 | [two clusters on one machine could each take 75% of its memory](bugs/bug-1890-shadow-outgrows-the-machine.md) | mended |
 | 1891 | [under systemd `doctor` skipped the check of forwarding](bugs/bug-1891-doctor-is-blind-under-the-unit.md) | mended |
 | 1892 | [a change was applied after a partial preview](bugs/bug-1892-change-after-a-partial-preview.md) | mended |
-| 1910 | [under a new export policy, a slow client is sent a moved route's withdrawal first](bugs/bug-1910-no-order-under-a-new-policy.md) | **open** |
+| 1910 | [under a new export policy, a slow client is sent a moved route's withdrawal first](bugs/bug-1910-no-order-under-a-new-policy.md) | **open in part** |
 | 1911 | [after a death in a burst, 2,040 PEs take a minute to converge](bugs/bug-1911-death-in-a-vpn-burst.md) | **open** |
+| 1916 | [a quarantined path held all of a slow client's VPN withdrawals back](bugs/bug-1916-quarantined-path-at-the-target.md) | mended |
+| 1917 | [ranges that deferred withdrawals passed a peer's limit](bugs/bug-1917-waiting-ranges-pass-the-limit.md) | mended |
 | 1940, 1941, 1944 | [the guard against other authors refused innocent changes](bugs/bug-1940-file-that-has-seen-all-is-refused.md) | mended |
 | 1942 | [a long preview held up `peer disable`](bugs/bug-1942-preview-holds-up-urgent-commands.md) | mended |
 | 1943 | [`import` succeeded with three translations that change routes](bugs/bug-1943-inexact-translations-succeed.md) | mended |
+| 1960 | [in the lab, a run's time limit hid a broken promise](bugs/bug-1960-time-limit-hides-a-broken-promise.md) | mended |
 | 1970 | [nodes that leave service in quick succession forget an outage](bugs/bug-1970-nodes-forget-an-outage-in-turn.md) | **open** |
 | 1971 | [a session that ended in a takeover was part of no outage](bugs/bug-1971-takeover-hides-an-outage.md) | mended |
 | 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | **open** |

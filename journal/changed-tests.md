@@ -414,11 +414,13 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 
 | test | change | second reader |
 | --- | --- | --- |
-| Six tests of `select/tests/homes.rs` | Deleted with the index of siblings, whose positions they asserted. `export/tests/moves.rs` and the cases of bugs 913, 1360 to 1362, 1410, 1511 and 1690 test what peers see. | None |
-| Export's search | Its oracle also accepts the states that [deferred withdrawals](withdrawal-order.md) send on purpose, and the search must reach one. It applies the log before each pull while it waits for a filter. | None |
+| Six tests of `select/tests/homes.rs` | Deleted with the index of siblings, whose positions they asserted. `export/tests/moves.rs` and the cases of bugs 913, 1360 to 1362, 1410, 1511 and 1690 test what peers see. | Accepted, with a loss. Those positions ordered MACs in every kind of step, and `moves.rs` avoided policies and first tables, which let bug 1910 in. |
+| Export's search | Its oracle also accepts the states that [deferred withdrawals](withdrawal-order.md) send on purpose, and the search must reach one. It applies the log before each pull while it waits for a filter. | Weaker by design, and accepted: the product names the excused indexes, and another test bounds their age. Applying the log is as strict. |
+| Export's search, again | The oracle also accepts the indexes of a view that takes new rules or a new filter while it defers withdrawals. `no_policy_is_applied_to_a_route_that_was_gone_before_it` tests what that excuses. | None |
+| `export/tests/moves.rs` | This new search now has ADD-PATH, proofs, and refreshes and memberships at any time. One prefix of 60, which policies reject, does not count for gaps. | None |
 | The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared helpers | None |
 | `a_marker_waits_a_second_for_stragglers_…` | Renamed `only_bulk_work_waits_…`. Its rows hold for bulk work, and churn must pass at once (bug 1781). | None |
-| `FAMILY=vpn routes_keep_moving.py` | This new row was listed as mended, failed once with 100 gaps, and is open under bug 913. | None |
+| `FAMILY=vpn routes_keep_moving.py` | This new row was listed as mended, failed once with 100 gaps, and is open under bug 913. | Honest. A fault of export in VPNv4 could hide there, and `moves.rs` covers that. |
 
 ### Graceful restart and the IGP
 
@@ -442,21 +444,21 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 
 | test | change | second reader |
 | --- | --- | --- |
-| `bug_912_one_label_needs_no_bottom_of_stack_bit_…`, `bug_1192_a_stack_needs_no_capability` | They asserted the deleted guess. Two new tests of those bugs have their five NLRI. | None |
-| `label_without_bottom_bit_makes_a_default.py`, `birds_label_stack_makes_a_lasting_phantom.py` | They get all their routes only with `ambiguous_labels`. By default the first wants two refused and logged. | Read: as strict with the key. The default no longer passes BIRD's stacks, which the changelog says. |
+| `bug_912_one_label_needs_no_bottom_of_stack_bit_…`, `bug_1192_a_stack_needs_no_capability` | They asserted the deleted guess. Two new tests of those bugs have their five NLRI. | Sound. Each NLRI is checked under all three settings. |
+| `label_without_bottom_bit_makes_a_default.py`, `birds_label_stack_makes_a_lasting_phantom.py` | They get all their routes only with `ambiguous_labels`. By default the first wants two refused and logged. | As strict with the key. `label_stacks_pass_both_hand_overs.py` covers the default. |
 | `spare_bits_make_another_route.py` | Split: flowspec must pass, and `FAMILY=evpn` is expected to fail. | Read: as strict |
-| A sample in `codec/services.rs` | It kept a spare bit. `hand_over_refuses_a_rule_with_spare_bits.py` now guards bug 1195. | None |
-| The two tests `bug_910_…` | They strip attribute 23 by policy, as the default no longer does. | None |
+| A sample in `codec/services.rs` | It kept a spare bit. `hand_over_refuses_a_rule_with_spare_bits.py` now guards bug 1195. | Sound, but that case covered only the way forward, which hid bug 1951. |
+| The two tests `bug_910_…` | They strip attribute 23 by policy, as the default no longer does. | Sound. Only they guard bug 910 now, as its case no longer strips anything. |
 
 ### The cluster
 
 | test | change | second reader |
 | --- | --- | --- |
 | `a_former_owner_with_an_old_map_is_silent_after_a_lease` | It must now pass (bug 1710). | Read: stricter |
-| `a_follower_is_told_once_of_each_silence_of_a_node_in_service` | It requires one note of missing events after a kill, where it required none (bug 1456). | None |
-| `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Read: the same verdicts |
+| `a_follower_is_told_once_of_each_silence_of_a_node_in_service` | It requires one note of missing events after a kill, where it required none (bug 1456). | Sound: the old assertion was the bug. |
+| `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Sound: the flag skips no other refusal. `FILTER=router` now passes by a refusal that does not depend on the filter. |
 | `images_form_before_their_port_is_up.py` | It has a new form. Neither form has failed since the fix, but both stay open, as the race is still there. | Read: stricter |
-| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs` | A new field, and a constant that has moved | None |
+| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs` | A new field, and a constant that has moved | Mechanical |
 
 ### The simulator, the lab and `make test`
 
@@ -466,8 +468,8 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `a_seed_replays_exactly` | It also replays a long seed. | Read: stricter |
 | The simulator's checks of tables and streams | Rewritten for speed. | Read: each comparison still covers every prefix, peer and byte. |
 | Its checks of sessions, repeats and ingress | They excuse the peers that an outage cuts off, or that stall or leak under a small budget. | Read: only the new features and stories set those excuses. |
-| The lab's checker | It replays in batches and on more threads. | Read: the same checks in the same order |
-| `carrier` | A trickle of 30 s in `cold-start`, so P3's 30 s begin later; a phase of slower readers; a time limit. | Read: a harder load, with the same checks |
-| `data-centre`, and other scenarios with hosts | A seed gives another table of the same shape, and some clients sit in another process. | None |
+| The lab's checker | It replays in batches and on more threads. | As strict. A step back, a wrong attribute and a lost session, planted after its early check, each failed the run. |
+| `carrier` | A trickle of 30 s in `cold-start`, so P3's 30 s begin later; a phase of slower readers; a time limit. | Read: P1, P2 and P4 are as strict. **The cold start's time is looser,** though it is still P3 as worded, and nothing bounds `prompt_clients_s`. |
+| `data-centre`, and other scenarios with hosts | A seed gives another table of the same shape, and some clients sit in another process. | Read: as strict |
 | `scripts/checks`, in place of `scripts/test.sh` | [One queue](quick-test.md) runs everything, and most scenarios get fewer cores. | Read: the same 55 scenarios, 78 cases, lints, scripts and time limits |
 | `scripts/try-hand-over.sh` | It hands over from 4833e38c. | Read: nothing in `make test` hands over from 0.2.0 any more. |

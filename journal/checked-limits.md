@@ -43,6 +43,7 @@ These stay [known issues](../README.md#known-issues), but for bug 456.
 | [1196](bugs/bug-1196-newer-vpls-block.md) | RFC 4761 section 3.5 makes two blocks equivalent for path selection, but `vpls_block_in_key` declares them separate routes, and Stratus treats them so when the older is withdrawn. An acknowledged route that nobody withdrew is then lost, against P2. | [The patch](../experiments/hidden-vpls-blocks.patch), with its blocks in copies, hand-overs and the accounts. |
 | [373](bugs/bug-373-end-of-rib-follows-old-rules.md) | RFC 4724 section 4 owes End-of-RIB only after the first table, so no rule is broken. But no other router was tried, and the bug's page has a design that would work. | A view that can name several sets of rules. [Bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md) needs much the same. |
 | [504](bugs/bug-504-death-sheds-a-stalled-client.md) | One node's death causes the needless UPDATEs, so a peer notices it. The study's remedy was an exception in P1. | Room for stalled clients that is reckoned, steadily, as if a node were already lost. That turns it into bug 457. |
+| [913](bugs/bug-913-moved-route-is-withdrawn-first.md) | Another reader judged this one. Nothing orders two shards with different owners, and no promise is broken. But sharding by prefix is not the only fix. | A withdrawal could wait until all owners have decided what its barrier brought, at the price of waiting for the slowest. |
 | [456](bugs/bug-456-repeats-under-attack.md) | That it no longer shows is no argument for a limit. | Nothing. Three more runs had no repeat, so it is closed, and its case must pass. |
 | [196](bugs/bug-196-all-nodes-accused-at-once.md) | Bug 131's argument covers a third suspect. It does not cover two sound nodes that are accused at once, and the page leaves other losses unexplained. | A trace of those runs. A search by groups of nodes lost the session too. |
 | [200](bugs/bug-200-rack-without-one-ip-version.md) | The lone peer is bug 131's. But a rack that is never tried beside one other, and the 2.5 s, are choices. | The map must show a rack's state in each IP version. |
