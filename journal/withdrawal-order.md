@@ -95,6 +95,7 @@ While the rule is on, a change in a page with withdrawals does not overtake the 
 - **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes: [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
 - **A replacement that the peer was not due when it arrived,** as it had no session or no such membership yet.
 - **A peer whose old values were shed,** or that is served by a node which skipped part of the log.
+- **A page that cannot go to the target,** as it has a quarantined path ([bug 1916](bugs/bug-1916-quarantined-path-at-the-target.md)), or an unproven change of targets under a new filter. A node that has just started also takes any older view to predate its rules.
 - **The log itself.** A VPN prefix's shard depends on its route distinguisher, so the withdrawal can be decided first. That showed in a failover. On overloaded cores a prompt client also had 100 gaps without one, in three of five runs of about 200,000 moves, and 500 in two runs with hand-overs.
   A trace of four of those five found withdrawals ahead of their replacements in the log each time. On quieter cores, five runs had no gap.
   [Sharding by the prefix alone](../experiments/vpn-shards-by-prefix.patch) had no gap in four runs with kills, which proves the cause. But it puts the default routes of all VRFs into one shard, and spreads each UPDATE over all shards.
