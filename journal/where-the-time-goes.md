@@ -10,7 +10,10 @@ make build && scripts/bench/time_spent.py --seed 671    # or name scenarios: "ke
 ```
 
 **These runs had a busy host, which took up to 12 of the 32 cores in the long phases.** So their times are up to 2.7 times those of a calm machine, and their bursts overloaded it.
-Use them for shares and tails, and the calm column for speed. The machine was a virtual AMD EPYC with 62 GiB, and the program was that of b276fbb6, built with LTO. Every run is shown.
+Use them for shares and tails, and the calm column for speed. The machine was a virtual AMD EPYC with 62 GiB, and the program was that of b276fbb6, built with LTO. Only a first trial of the script is left out.
+
+**One gap is not explained.** `kestrel`'s seed 674 lost under two cores after its join. Yet its bursts had a p99 of 331 and 378 ms, and its flaps took a quarter longer than when calm.
+The cause may be the watching, this machine, whose fixed work took 8% longer, or a change since 65a3ef65. `make scale` on a calm machine would tell.
 
 ## Beside the limit
 
@@ -18,11 +21,11 @@ Use them for shares and tails, and the calm column for speed. The machine was a 
 
 | scenario | phase | here | calm | limit | calm over limit | how the limit is counted |
 | --- | --- | --- | --- | --- | --- | --- |
-| `kestrel` | load | 7.9 s | 5.0 s | 0.3 s | 17 | An estimate: 4M paths at 0.5 µs, and 0.1 µs on each node, over 32 cores. `limit`, which decides nothing, took 0.2 s. |
-| | join | 4.2 s | 1.8 s | 1.36 s | 1.3 | `limit` here: a server that writes the same 25 GB ready-made |
-| | burst | 7,094 ms | 26 ms | 11 ms | 2.4 | [A model](figures-of-0.2.md#distance-from-the-rooflines) of the hops and passes. `limit` has 3 ms when calm, and had 27 here. |
-| | withdraw | 11.5 s | 6.0 s | 1.68 s | 3.6 | `limit` here |
-| | announce | 13.3 s | 5.0 s | 1.01 s | 5.0 | `limit` here |
+| `kestrel` | load | 6.2; 7.9 s | 5.0 s | 0.3 s | 17 | An estimate: 4M paths at 0.5 µs, and 0.1 µs on each node, over 32 cores. `limit`, which decides nothing, took 0.2 s. |
+| | join | 2.5; 4.2 s | 1.8 s | 1.36 s | 1.3 | `limit` here: a server that writes the same 25 GB ready-made |
+| | burst | 378; 7,094 ms | 26 ms | 11 ms | 2.4 | [A model](figures-of-0.2.md#distance-from-the-rooflines) of the hops and passes. `limit` has 3 ms when calm, and had 27 here. |
+| | withdraw | 7.4; 11.5 s | 6.0 s | 1.68 s | 3.6 | `limit` here |
+| | announce | 6.3; 13.3 s | 5.0 s | 1.01 s | 5.0 | `limit` here |
 | signed sites | load | 11.0 s | 8.2 s | 0.3 s | 27 | The same estimate for six nodes, and 90 ms between sites |
 | | join | 23.8 s | 19.8 s | 5.3 s | 3.7 | [18 million frames at 9.5 µs](signing.md#roofline), of which 7.1 are the peers' kernel |
 | | trickle | 236 ms | 101 ms | 90 ms | 1.1 | This protocol's 4½ round trips of 20 ms |
@@ -44,6 +47,51 @@ Use them for shares and tails, and the calm column for speed. The machine was a 
 - What the watching costs was not measured by itself. It is in *rest*, with the simulated peers.
 
 ## The tables
+
+### `kestrel`, seed 674: passed, with 96 s stolen in 92 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | 6.24 s |  | 4.06 | 6.24 / 6.24 / 6.24 | 89 | 14.0 / 0.6 / 14.2 / 3.2 | 0.9 / 2.42 |
+| join | 2.52 s |  |  | 2.33 / 2.41 / 2.52 | 41 | 15.8 / 5.8 / 5.0 / 5.5 | 23.9 / 0.70 |
+| burst | 104.8 / 377.6 ms |  | 10.02 | 10.05 / 10.06 / 10.07 | 164 | 16.2 / 4.0 / 9.9 / 1.8 | 13.6 / 1.23 |
+| burst-wide | 41.4 / 331.0 ms |  | 10.02 | 10.03 / 10.04 / 10.04 | 168 | 16.6 / 4.4 / 10.1 / 0.9 | 14.7 / 1.50 |
+| withdraw | 7.42 s |  | 2.09 | 7.41 / 7.41 / 7.42 | 112 | 14.9 / 5.6 / 11.3 / 0.2 | 31.8 / 2.12 |
+| announce | 6.29 s |  | 2.05 | 6.29 / 6.29 / 6.29 | 97 | 15.2 / 5.3 / 11.3 / 0.2 | 21.1 / 1.55 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| load | worker ×16 | 53 | 3 | 1 | 6 | 0 | 7 | 2 | 22 | 0 | 0 | 0 | 7 | 88 | `9777665767` |
+| load | control ×16 | 4 | 0 | 0 | 3 | 0 | 3 | 2 | 82 | 0 | 0 | 0 | 6 | 42 | `1111110101` |
+| join | worker ×16 | 36 | 13 | 18 | 4 | 0 | 5 | 13 | 4 | 0 | 0 | 0 | 7 | 78 | `7889999995` |
+| burst | worker ×16 | 46 | 8 | 4 | 8 | 0 | 4 | 22 | 5 | 0 | 0 | 0 | 3 | 76 | `9999999998` |
+| burst | control ×16 | 8 | 0 | 0 | 6 | 0 | 2 | 6 | 70 | 0 | 0 | 0 | 8 | 69 | `2222222222` |
+| burst | forwarder ×16 | 4 | 3 | 1 | 2 | 0 | 4 | 11 | 12 | 0 | 52 | 0 | 11 | 15 | `2222222222` |
+| burst-wide | worker ×16 | 49 | 7 | 4 | 9 | 0 | 4 | 19 | 6 | 0 | 0 | 0 | 3 | 82 | `9999999999` |
+| burst-wide | control ×16 | 7 | 0 | 0 | 6 | 0 | 2 | 6 | 71 | 0 | 0 | 0 | 8 | 67 | `2222222212` |
+| burst-wide | forwarder ×16 | 4 | 3 | 1 | 2 | 0 | 4 | 10 | 11 | 0 | 55 | 0 | 10 | 16 | `2222222222` |
+| withdraw | worker ×16 | 48 | 6 | 8 | 6 | 0 | 4 | 10 | 15 | 0 | 0 | 0 | 4 | 82 | `8877887888` |
+| withdraw | control ×16 | 4 | 0 | 0 | 3 | 0 | 1 | 4 | 85 | 0 | 0 | 0 | 3 | 35 | `1110110101` |
+| announce | worker ×16 | 49 | 7 | 7 | 6 | 0 | 3 | 9 | 16 | 0 | 0 | 0 | 3 | 83 | `7888888887` |
+| announce | control ×16 | 5 | 0 | 0 | 3 | 0 | 1 | 4 | 83 | 0 | 0 | 0 | 4 | 42 | `1111111110` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| load | n10 | 82 (79) | 128 (69) | 1111 (47) | 86 (70) | 2 (2) |
+| join | n7 | 80 (79) | 1510 (1510) |  | 74 (77) | 19 (13) |
+| burst | n1 | 79 (79) | 854 (847) | 13 (8) | 71 (69) | 21 (23) |
+| burst-wide | n11 | 78 (79) | 904 (917) | 210 (9) | 78 (72) | 16 (19) |
+| withdraw | n14 | 80 (79) | 2026 (1988) | 0 (0) | 76 (72) | 9 (9) |
+| announce | n8 | 79 (79) | 1317 (1317) | 0 (0) | 68 (71) | 8 (9) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| load | `rib::loc_rib` 20, `rib::export` 11, `rib::select` 10, `mi_` 8, `memmove` 6, `core` 5, `alloc` 4, `rib::adj_in` 4 |
+| join | `node::sessions` 19, `rib::export` 15, `mi_` 8, `memmove` 8, `alloc` 7, `core` 6, `tcp::send` 4, `other` 4 |
+| burst | `node::sessions` 11, `rib::export` 10, `mi_` 9, `rib::loc_rib` 9, `alloc` 6, `core` 5, `other` 5, `memmove` 4 |
+| burst-wide | `node::sessions` 12, `rib::export` 11, `mi_` 9, `rib::loc_rib` 7, `alloc` 6, `core` 5, `memmove` 5, `other` 4 |
+| withdraw | `rib::export` 18, `node::sessions` 10, `rib::loc_rib` 10, `mi_` 8, `core` 6, `alloc` 5, `memmove` 5, `other` 4 |
+| announce | `rib::export` 16, `node::sessions` 10, `rib::loc_rib` 10, `mi_` 8, `core` 6, `memmove` 5, `alloc` 5, `rib::select` 4 |
 
 ### `kestrel`, seed 671: passed, with 792 s stolen in 126 s on 32 cores
 
@@ -195,21 +243,27 @@ Use them for shares and tails, and the calm column for speed. The machine was a 
 
 ## Why the last were last
 
-**No phase has a long tail.** The last node ended at most 0.5 s after the 90% mark, and under 5% of the phase. All nodes export from one log, so they end together.
-The last one had a median share of sessions and bytes, and was seldom the same one. In `kestrel`'s join it had stood longer in the run queue: 27% against 19%.
+**No phase has a long tail.** The last node ended at most 0.5 s after the 90% mark, and within 5% of the phase if that lasted a second. All nodes export from one log, so they end together.
+The last one had a median share of sessions and bytes, and was seldom the same one. In `kestrel`'s join it had stood longer in the run queue: 19% against 13%, and 27% against 19%.
 
-For the same reason, a node that is slow with *input* delays everybody, and shows as no tail. In `kestrel`'s load the three owners of full feeds ran for 72 to 79% of the time, and the median node for 60%.
+For the same reason, a node that is slow with *input* delays everybody, and shows as no tail. In `kestrel`'s load the three owners of full feeds ran for 84 to 88% of the time, and the median node for 70% (seed 674).
 
 ## What to speed up first
 
 1. **Applying and exporting, which have one thread on each node.** In `services`' connect and burst that thread slept for 5 to 6% of the time, and the deciding thread for 31 to 58%.
-   Half of the deciding thread's sleep in the connect is on a lock, probably the Loc-RIB's. In `kestrel`'s flaps the one worker slept for 13 to 15%, while 8 or 9 cores idled.
-   So split that work over threads, and make a route cheaper: a flap costs the nodes 7 to 13 times the processor time of `limit`. No function of ours has over 6%, so tuning one will not do.
-2. **The coordination of a load between sites.** This is the one bulk phase that mostly waits, and the furthest from its limit. The routing threads slept for 63 to 77%, and 15 cores idled.
-   All input was acknowledged after 4.4 s of 11, and from then on hardly any thread was awake for 30%. First trace what the [rounds](merging-floods.md) and barriers wait for.
+   Half of the deciding thread's sleep in the connect is on a lock, probably the Loc-RIB's. In `kestrel`'s flaps the one worker slept for 13 to 16%, while 8 to 11 cores idled.
+   So split that work over threads, and make a route cheaper: even with little stolen, a flap cost the nodes 5 to 8 times the processor time of `limit`. No function of ours has over 8%, so tuning one will not do.
+2. **The coordination of a load between sites.** This is the one bulk phase that mostly waits, and the furthest from its limit. The routing threads slept for 63 to 77% of the time, and 15 cores idled.
+   All input was acknowledged after 4.4 s of 11, and from then on no kind of thread was awake for 30% of any tenth. First trace what the [rounds](merging-floods.md) and barriers wait for.
 3. **The cost of a signed frame.** A join took 22 µs for each, against 9.5. Its burst fills the machine: routing and sender threads stood in the run queue for 37 to 49% of the time.
    But 44% of the nodes' processor time in the join, and 29% in the burst, is the peers' kernel. Judge any gain on separate machines too.
-4. **A burst's headroom.** With a third of the cores stolen, `kestrel`'s p99 went from 26 ms to 7 s. Its busiest thread was then the Raft leader's, at 53%, which more nodes cannot share.
+4. **A burst's headroom.** With a third of the cores stolen, `kestrel`'s p99 went from 26 ms to 7 s. With two cores stolen the workers slept for only 5%, and the Raft leader's thread ran for 69%. More nodes cannot share that thread's work.
 
 Disks took no time that shows, and spreading or repeating slow nodes' work would gain under 5%. `kestrel`'s join and the trickle between sites are within twice their limits.
-`carrier` was not run, and should be the next row.
+`carrier` was not run, and should be the next row. `limit` was not run with signatures.
+
+## Other runs on that machine
+
+`services` passed on ten new seeds, 67101 to 67110, with 55 to 395 s stolen in each.
+**`kestrel-rolling` failed** on seed 673, with 1,013 s stolen in 167 s: the last node's restart began at 126 s, and the churn ends at 120. A restart took 5 to 15 s.
+The run ended there, so that phase's routes were not checked. It was not repeated, and whether the host alone caused it is not known.
