@@ -1030,6 +1030,10 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1911 | [after a death in a burst, 2,040 PEs take a minute to converge](bugs/bug-1911-death-in-a-vpn-burst.md) | **open** |
 | 1916 | [a quarantined path held all of a slow client's VPN withdrawals back](bugs/bug-1916-quarantined-path-at-the-target.md) | mended |
 | 1917 | [ranges that deferred withdrawals passed a peer's limit](bugs/bug-1917-waiting-ranges-pass-the-limit.md) | mended |
+| 1930 | [one flapping peer failed a drain](bugs/bug-1930-flapping-peer-fails-a-drain.md) | mended |
+| 1931 | [the death of the only IPv6 peer barred departures](bugs/bug-1931-sole-peer-bars-departures.md) | mended |
+| 1932 | [a clone on the peers' segment ended the real cluster](bugs/bug-1932-clone-ends-the-cluster.md) | mended |
+| 1933 | [recalled nodes could hold all copies of a session](bugs/bug-1933-recalled-nodes-hold-all-copies.md) | mended |
 | 1940, 1941, 1944 | [the guard against other authors refused innocent changes](bugs/bug-1940-file-that-has-seen-all-is-refused.md) | mended |
 | 1942 | [a long preview held up `peer disable`](bugs/bug-1942-preview-holds-up-urgent-commands.md) | mended |
 | 1943 | [`import` succeeded with three translations that change routes](bugs/bug-1943-inexact-translations-succeed.md) | mended |

@@ -458,7 +458,7 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `a_follower_is_told_once_of_each_silence_of_a_node_in_service` | It requires one note of missing events after a kill, where it required none (bug 1456). | Sound: the old assertion was the bug. |
 | `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Sound: the flag skips no other refusal. `FILTER=router` now passes by a refusal that does not depend on the filter. |
 | `images_form_before_their_port_is_up.py` | It has a new form. Neither form has failed since the fix, but both stay open, as the race is still there. | Read: stricter |
-| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs` | A new field, and a constant that has moved | Mechanical |
+| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs`, the helper of `challenge.rs` | New fields, and a constant that has moved | Mechanical |
 
 ### The simulator, the lab and `make test`
 

@@ -63,3 +63,5 @@ If a full copy of the cluster runs beside it on the same address, and most of th
 
 **What is left.** Images have just what a cold start has under `routed` steering, and while the real cluster is down. So have those of a cluster that was created without a secret, from before its first removal,
 those from the moments of a removal, and those at least half of whose voters are still members by name. An image of an earlier release asks nothing. A port that forwards late is [bug 1672](bug-1672-images-form-before-their-port-is-up.md).
+
+**A second reader** has since found that what is left [is a limit in part](../checked-limits.md).
