@@ -3,16 +3,17 @@
 //! The first costs several times the second. So the first peer is served alone, and a lone one never
 //! pays for other VPNs. No answer rests on the choice.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr, ops::RangeInclusive};
 
 use bgp::ByFamily;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
+use smallvec::SmallVec;
 
 use super::{
     cache::{Name, Takers, Verdict},
-    holds::View,
+    holds::{RulesId, View},
     pull::{Lane, Past, Pull},
     source::Scope,
     steps::Work,
@@ -20,6 +21,7 @@ use super::{
 use crate::{
     Position, Span,
     limits::{BUDGET_PER_ROUTE, IDLE_TRIMS, LOADED_ROUTES},
+    loc_rib::Deferral,
 };
 
 /// So many peers ask for a step before it is encoded for all.
@@ -41,6 +43,8 @@ pub(super) struct Demand {
     small_routes: usize,
     /// A load counts as over after so many more trims.
     loading_trims: u64,
+    /// The last target that a peer with these rules has set out for (`withdrawal_order`).
+    targets: BTreeMap<RulesId, LogIndex>,
 }
 
 #[derive(Default)]
@@ -60,7 +64,8 @@ struct Asked {
 impl Demand {
     /// Notes that a peer needs a step whose routes last changed at `changed`.
     pub(super) fn is_high(&mut self, name: &Name, changed: LogIndex, peer: IpAddr) -> bool {
-        let suits_many = name.scope == Scope::Past || name.from == LogIndex(0) && name.holes == 0;
+        let suits_many =
+            matches!(name.scope, Scope::Past(_)) || name.from == LogIndex(0) && name.holes == 0;
         if suits_many && self.has_crowd() {
             return true;
         }
@@ -119,6 +124,15 @@ impl Demand {
             && self.waited_trims < MOST_WAITED_TRIMS
     }
 
+    /// The target for a peer's next round, within `usable`. Peers share steps only if they have the same.
+    pub(super) fn target(&mut self, rules: RulesId, usable: RangeInclusive<LogIndex>) -> LogIndex {
+        let target = self.targets.entry(rules).or_insert(*usable.end());
+        if !usable.contains(target) {
+            *target = *usable.end();
+        }
+        *target
+    }
+
     pub(super) fn trim(&mut self, budget_bytes: usize) {
         self.small_routes = budget_bytes / BUDGET_PER_ROUTE;
         self.loading_trims = match self.is_growing() {
@@ -132,6 +146,7 @@ impl Demand {
         self.lately[1] = std::mem::take(&mut self.lately[0]);
         if self.lately[1].peers.is_empty() {
             self.routes = ByFamily::default();
+            self.targets.clear();
         }
         self.steps.retain(|_, asked| {
             asked.idle_trims += 1;
@@ -161,25 +176,42 @@ impl Pull<'_> {
         }
     }
 
-    /// Brings the first page of these spans of one view to the present, by a step that serves *every* view. A flood leaves
-    /// each peer behind at an index of its own, and they would otherwise share nothing. Returns where the page ends.
+    /// Brings the first page of these spans of one view to a target or the present, by a step that serves *every* view. A flood
+    /// leaves each peer behind at an index of its own, and they would otherwise share nothing. Returns where the page ends.
     pub(super) fn take_common_page(
         &mut self,
         lane: &mut Lane<'_>,
         past: &Past,
-        spans: &[Span],
+        (spans, target): (&[Span], Option<LogIndex>),
         work: Work,
     ) -> Option<Position> {
-        let (page, changed) = lane.source.busy_page(spans[0].start, past.view.index)?;
+        let (source, view) = (lane.source, past.view);
+        (lane.holds.family.is_constrained() && !self.steps.demand.must_wait()).then_some(())?;
+        let (page, mut changed) = source.busy_page(spans[0].start, view.complete_at())?;
+        let is_plain = |index| source.skips(page, index, lane.now.index) == 0;
+        [view.complete_at(), view.index]
+            .into_iter()
+            .all(is_plain)
+            .then_some(())?;
+        // Indexes after the last change share one name.
+        let named = |index: Option<LogIndex>| index.unwrap_or_default().min(changed);
+        let deferral = Deferral {
+            held: named(view.defers_withdrawals().then_some(view.index)),
+            target: named(target),
+        };
+        // Later changes leave a step to a target as it is, but for a move: that withdraws its route by itself.
+        if target.is_some() && !source.has_moves(page, deferral.target) {
+            changed = deferral.target;
+        }
         let mut step = lane.step(
             past,
-            (Scope::Past, Takers::Filtered),
+            (Scope::Past(deferral), Takers::Filtered),
             std::slice::from_ref(&page),
             changed,
         );
-        (step.name.skips == 0).then_some(())?;
+        (step.name.from, step.name.deferred_from) = (LogIndex(u64::MAX), LogIndex(0));
         // What the table has learned from another node since may split a period.
-        (step.name.from, step.name.skips) = (LogIndex(u64::MAX), lane.source.merges());
+        step.name.skips = source.merges();
         let verdict = self.steps.cached(&step).or_else(|| {
             let is_due = self.steps.may_spend(work)
                 && self
@@ -191,10 +223,10 @@ impl Pull<'_> {
         let Verdict::Choose(all) = verdict? else {
             return None;
         };
-        let spans = Vec::from_iter(spans.iter().map_while(|it| it.within(page)));
+        let spans = SmallVec::<[Span; 2]>::from_iter(spans.iter().map_while(|it| it.within(page)));
         let filter = lane.filters.get(lane.now.filter);
-        (self.send_chosen(&all, filter, (&spans, past.view.index))).then_some(())?;
-        lane.holds.advance(spans, lane.now);
+        (self.send_chosen(&all, filter, (&spans, view.complete_at()))).then_some(())?;
+        self.arrive(lane, spans, view, target);
         Some(page.end)
     }
 }

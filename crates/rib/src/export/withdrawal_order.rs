@@ -28,8 +28,9 @@ use crate::{Position, Span};
 enum Next {
     /// By an ordinary step, as none of their routes before this position has been withdrawn.
     Ordinary(Position),
-    /// To a target, deferring the withdrawals since the view. Those that the view itself has deferred are sent.
-    Deferring(Extent, LogIndex),
+    /// To the peer's target, or with None to a new one, deferring the withdrawals since the view.
+    /// Those that the view itself has deferred are sent.
+    Deferring(Extent, Option<LogIndex>),
     /// To the present, with the withdrawals that the view has deferred.
     Completing(Extent, Scope),
     /// Not until all other ranges have reached the target.
@@ -129,12 +130,12 @@ impl Lane<'_> {
             None => Next::Ordinary(extent.end),
             Some(page) if page > span.start && !view.defers_withdrawals() => Next::Ordinary(page),
             Some(_) => match self.targets().filter(|&it| it > view.index).min() {
-                Some(target) => Next::Deferring(extent, target),
+                Some(target) => Next::Deferring(extent, Some(target)),
                 None if self.is_in_mid_round() => Next::Waiting,
                 None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
                     Next::Waiting
                 }
-                None => Next::Deferring(extent, self.now.index),
+                None => Next::Deferring(extent, None),
             },
         }
     }
@@ -183,18 +184,29 @@ impl Pull<'_> {
             Next::Ordinary(end) => {
                 self.step_to_present(lane, past, Span::new(span.start, end), allowed)
             }
-            Next::Deferring(extent, target) => self.step_with_deferral(
-                lane,
-                past,
-                (span.start, extent),
-                Scope::Deferring(target),
-                allowed,
-            ),
+            Next::Deferring(extent, target) => {
+                let target = target.unwrap_or_else(|| self.new_target(lane, past));
+                let scope = Scope::Deferring(target);
+                self.step_with_deferral(lane, past, (span.start, extent), scope, allowed)
+            }
             Next::Completing(extent, scope) => {
                 self.step_with_deferral(lane, past, (span.start, extent), scope, allowed)
             }
             Next::Waiting => Some(within.end),
         }
+    }
+
+    /// The present, or a recent index for which other peers have set out.
+    fn new_target(&mut self, lane: &Lane<'_>, past: &Past) -> LogIndex {
+        // A refresh is of the table after its request.
+        if past.is_near || lane.holds.owed != Owed::Nothing {
+            return lane.now.index;
+        }
+        let oldest =
+            (self.pace.oldest.max(lane.source.whole_from())).max(LogIndex(past.view.index.0 + 1));
+        let target = (self.steps.demand).target(lane.rules.id, oldest..=lane.now.index);
+        self.tally.note_followed(target);
+        target
     }
 
     /// A step that defers its withdrawals and goes to a target, or that goes from such a view to the present.
@@ -212,9 +224,17 @@ impl Pull<'_> {
         allowed: Allowed,
     ) -> Option<Position> {
         let view = past.view;
+        let spans_until = |lane: &Lane<'_>, end| {
+            SmallVec::<[Span; 2]>::from_iter(lane.holds.ranges.having(view, Span::new(start, end)))
+        };
+        if past.scope == Scope::Changed && !past.is_near && !view.is_stale {
+            let step = (&spans_until(lane, end)[..], scope.target());
+            if let Some(page_end) = self.take_common_page(lane, past, step, allowed.work) {
+                return Some(page_end.min(end));
+            }
+        }
         let spans = loop {
-            let spans = lane.holds.ranges.having(view, Span::new(start, end));
-            let spans = SmallVec::<[Span; 2]>::from_iter(spans);
+            let spans = spans_until(lane, end);
             // Targets after the last change share one name.
             let named = match scope {
                 Scope::Deferring(target) => Scope::Deferring(target.min(changed).max(view.index)),
@@ -241,8 +261,20 @@ impl Pull<'_> {
                 }
             }
         };
+        self.arrive(lane, spans, view, scope.target());
+        Some(end)
+    }
+
+    /// Gives some spans that had `view` the present one, or that of a target.
+    pub(super) fn arrive(
+        &mut self,
+        lane: &mut Lane<'_>,
+        spans: impl IntoIterator<Item = Span>,
+        view: View,
+        target: Option<LogIndex>,
+    ) {
         let mut to = lane.now;
-        if let Scope::Deferring(target) = scope {
+        if let Some(target) = target {
             (to.index, to.deferred_from) = (target, view.index);
             #[cfg(test)]
             (self.steps.targets_sent).extend(
@@ -252,6 +284,5 @@ impl Pull<'_> {
             );
         }
         lane.holds.advance(spans, to);
-        Some(end)
     }
 }
