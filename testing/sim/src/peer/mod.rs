@@ -275,7 +275,7 @@ impl Peer {
     }
 
     /// Ends a session that the peer would rather have kept.
-    fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
+    pub(crate) fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
         info!("p{} loses its connection: {reason}", self.number);
         if let Some(tcp) = self.tcp().filter(|_| self.heard().is_some()) {
             let deaf_for = at.now - tcp.advanced;
