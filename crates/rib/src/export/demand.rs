@@ -226,6 +226,15 @@ impl Pull<'_> {
         let spans = SmallVec::<[Span; 2]>::from_iter(spans.iter().map_while(|it| it.within(page)));
         let filter = lane.filters.get(lane.now.filter);
         (self.send_chosen(&all, filter, (&spans, view.complete_at()))).then_some(())?;
+        #[cfg(test)]
+        self.steps
+            .ways_taken
+            .push(match (view.defers_withdrawals(), target) {
+                (false, None) => "common pages",
+                (false, Some(_)) => "common pages to a target",
+                (true, None) => "common pages from a target",
+                (true, Some(_)) => "common pages between targets",
+            });
         self.arrive(lane, spans, view, target);
         Some(page.end)
     }
