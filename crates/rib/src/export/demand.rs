@@ -3,7 +3,7 @@
 //! The first costs several times the second. So the first peer is served alone, and a lone one never
 //! pays for other VPNs. No answer rests on the choice.
 
-use std::{collections::BTreeMap, net::IpAddr, ops::RangeInclusive};
+use std::net::IpAddr;
 
 use bgp::ByFamily;
 use foldhash::fast::FixedState;
@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::{
     cache::{Name, Takers, Verdict},
-    holds::{RulesId, View},
+    holds::View,
     pull::{Lane, Past, Pull},
     source::Scope,
     steps::Work,
@@ -43,8 +43,6 @@ pub(super) struct Demand {
     small_routes: usize,
     /// A load counts as over after so many more trims.
     loading_trims: u64,
-    /// The last target that a peer with these rules has set out for (`withdrawal_order`).
-    targets: BTreeMap<RulesId, LogIndex>,
 }
 
 #[derive(Default)]
@@ -124,15 +122,6 @@ impl Demand {
             && self.waited_trims < MOST_WAITED_TRIMS
     }
 
-    /// The target for a peer's next round, within `usable`. Peers share steps only if they have the same.
-    pub(super) fn target(&mut self, rules: RulesId, usable: RangeInclusive<LogIndex>) -> LogIndex {
-        let target = self.targets.entry(rules).or_insert(*usable.end());
-        if !usable.contains(target) {
-            *target = *usable.end();
-        }
-        *target
-    }
-
     pub(super) fn trim(&mut self, budget_bytes: usize) {
         self.small_routes = budget_bytes / BUDGET_PER_ROUTE;
         self.loading_trims = match self.is_growing() {
@@ -146,7 +135,6 @@ impl Demand {
         self.lately[1] = std::mem::take(&mut self.lately[0]);
         if self.lately[1].peers.is_empty() {
             self.routes = ByFamily::default();
-            self.targets.clear();
         }
         self.steps.retain(|_, asked| {
             asked.idle_trims += 1;
@@ -182,10 +170,10 @@ impl Pull<'_> {
         &mut self,
         lane: &mut Lane<'_>,
         past: &Past,
-        (spans, target): (&[Span], Option<LogIndex>),
+        (spans, scope): (&[Span], Scope),
         work: Work,
     ) -> Option<Position> {
-        let (source, view) = (lane.source, past.view);
+        let (source, view, target) = (lane.source, past.view, scope.target());
         (lane.holds.family.is_constrained() && !self.steps.demand.must_wait()).then_some(())?;
         let (page, mut changed) = source.busy_page(spans[0].start, view.complete_at())?;
         let is_plain = |index| source.skips(page, index, lane.now.index) == 0;
@@ -235,7 +223,7 @@ impl Pull<'_> {
                 (true, None) => "common pages from a target",
                 (true, Some(_)) => "common pages between targets",
             });
-        self.arrive(lane, spans, view, target);
+        self.arrive(lane, spans, view, scope);
         Some(page.end)
     }
 }
