@@ -48,7 +48,7 @@ they wait only while some route has been replaced, and a round is what the route
 
 ## When it applies
 
-Steps that defer are encoded for one peer, or for one filter. So a table of hashes (`loc_rib/replacements.rs`) turns the rule on only for peers that may lack a route which has arrived in one home, while the same prefix was withdrawn in another.
+Steps that defer cost more, and only a crowd [shares them](vpn-takeover.md). So a table of hashes (`loc_rib/replacements.rs`) turns the rule on only for peers that may lack a route which has arrived in one home, while the same prefix was withdrawn in another.
 VPNs that reuse addresses turn it on needlessly. Adding the route target to the hash would cure that, but give up PEs that have no target in common.
 
 We changed these things in the prototype:
@@ -85,7 +85,7 @@ It also sent each dead route again, so withdrawn routes stayed for a median of 1
 | `mac-moves`: p99; processor | 198 ms; 2.7 s | 150 ms; 2.1 s | 167 ms; 2.7 s |
 | a node's peak memory | 2,061 MiB | 2,057 MiB | 2,063 MiB |
 
-All three kept every promise, so 4833e38c did not show bug 1770 in that run. With 2,040 PEs and a death in the burst, p99 was 51 s, and this rule is a suspect: [bug 1911](bugs/bug-1911-death-in-a-vpn-burst.md).
+All three kept every promise, so 4833e38c did not show bug 1770 in that run. With 2,040 PEs and a death in the burst, p99 was 51 s, until those steps were shared: [bug 1911](bugs/bug-1911-death-in-a-vpn-burst.md).
 
 A slow client kept a withdrawn route for a median of 5.3 and 5.4 s, against 4.1 and 4.3 (the prototype, two runs each). The worst was about 8.5 s in both. With a refresh every 4 s it was 11.5 s against 6.6, and the table was right 11 s after the last move (one run each).
 While the rule is on, a change in a page with withdrawals does not overtake the backlog. A lagging peer pins up to three indexes of a range, not one.
