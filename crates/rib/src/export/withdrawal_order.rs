@@ -2,12 +2,13 @@
 //!
 //! A prefix or MAC that moves between PEs changes its route distinguisher, so its two routes may lie anywhere in the table.
 //! One step over the whole table keeps the order by itself, as its announcements come first. Any shorter step over a page
-//! with withdrawals *defers* those. It goes to the peer's *target*, which is the present when the first such step is
-//! taken. The withdrawals follow once every range has reached the target, so a peer keeps a route for two rounds at most.
+//! with withdrawals *defers* those. It goes to the peer's *target*, which is about the present when the first such
+//! step is taken. The withdrawals follow once every range has reached the target, so a peer keeps a route for two rounds at most.
 //!
 //! The target stands still meanwhile. Otherwise a route that moves twice in one round could be missed in all its places.
 //!
-//! Such steps are seldom shared, so the rule applies only while the peer may lack a replacement (`loc_rib::replacements`).
+//! Such steps cost more, even where a crowd shares them (`demand`), so the rule applies only while the peer may lack a
+//! replacement (`loc_rib::replacements`).
 //!
 //! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh, new export rules
 //! and a new filter apply to those routes as to any other. But a configuration follows all input from before it. So it may not
@@ -15,12 +16,14 @@
 //!
 //! A range that has been sent nothing goes to the present. So no round begins until a first table is complete.
 
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
 use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
     cache::Verdict,
-    holds::{Owed, View},
+    holds::{Owed, RulesId, View},
     pull::{Allowed, Lane, Past, Pull},
     source::{Extent, Scope},
     steps::Work,
@@ -51,7 +54,7 @@ impl Next {
 }
 
 impl Scope {
-    fn target(self) -> Option<LogIndex> {
+    pub(super) fn target(self) -> Option<LogIndex> {
         match self {
             Scope::Deferring(target) | Scope::DeferringWhole(target) => Some(target),
             _ => None,
@@ -64,6 +67,34 @@ impl Scope {
             Scope::DeferringWhole(_) => Scope::DeferringWhole(target),
             other => other,
         }
+    }
+}
+
+/// For each set of rules, the last target for which a peer has set out. Peers share steps only if they have the same.
+#[derive(Default)]
+pub(super) struct CommonTargets(BTreeMap<RulesId, LogIndex>);
+
+impl CommonTargets {
+    fn choose(&mut self, rules: RulesId, usable: RangeInclusive<LogIndex>) -> LogIndex {
+        let target = self.0.entry(rules).or_insert(*usable.end());
+        if !usable.contains(target) {
+            *target = *usable.end();
+        }
+        *target
+    }
+
+    /// Call it before each pull. A first table, a refresh, new rules and a new filter leave out routes that earlier indexes
+    /// had, so that peer's next target may not be earlier.
+    #[inline]
+    pub(super) fn review(&mut self, lane: &Lane<'_>) {
+        let is_renewed = |view: View| view.is_stale || view != lane.under_present_rules(view);
+        if self.0.contains_key(&lane.rules.id) && lane.holds.ranges.views().any(is_renewed) {
+            self.0.remove(&lane.rules.id);
+        }
+    }
+
+    pub(super) fn forget_before(&mut self, floor: LogIndex) {
+        self.0.retain(|_, target| *target >= floor);
     }
 }
 
@@ -141,7 +172,13 @@ impl Lane<'_> {
     }
 
     /// For a view that must keep the order, or defers withdrawals already. `span` begins with one of its ranges.
-    fn next_step(&self, past: &Past, span: Span, most_changes: usize) -> Next {
+    fn next_step(
+        &self,
+        past: &Past,
+        span: Span,
+        most_changes: usize,
+        new_target: impl FnOnce() -> LogIndex,
+    ) -> Next {
         let (source, view) = (self.source, past.view);
         let extent_of = |span, scope| source.extent(span, view.complete_at(), scope, most_changes);
         let unordered = |extent: Extent| match view.defers_withdrawals() {
@@ -197,7 +234,7 @@ impl Lane<'_> {
                 None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
                     waiting(extent)
                 }
-                None => deferring(extent, self.now.index),
+                None => deferring(extent, new_target()),
             },
         }
     }
@@ -253,7 +290,8 @@ impl Pull<'_> {
             return Some(within.end);
         };
         let span = Span::new(first.start, within.end);
-        let next = lane.next_step(past, span, self.limits.step_changes);
+        let most_changes = self.limits.step_changes;
+        let next = lane.next_step(past, span, most_changes, || self.new_target(lane, past));
         self.note_scan(
             lane,
             Span::new(span.start, next.end().unwrap_or(span.start + 1)),
@@ -279,6 +317,18 @@ impl Pull<'_> {
         }
     }
 
+    /// The present, or a recent index for which other peers have set out.
+    fn new_target(&mut self, lane: &Lane<'_>, past: &Past) -> LogIndex {
+        if past.is_near {
+            return lane.now.index;
+        }
+        let floor = self.pace.oldest.max(lane.source.whole_from());
+        let usable = floor.max(LogIndex(past.view.index.0 + 1))..=lane.now.index;
+        let target = self.steps.common_targets.choose(lane.rules.id, usable);
+        self.tally.note_followed(target);
+        target
+    }
+
     /// A step that defers its withdrawals and goes to a target, or that goes from such a view to the present, or keeps its index.
     fn step_with_deferral(
         &mut self,
@@ -294,9 +344,17 @@ impl Pull<'_> {
         allowed: Allowed,
     ) -> Option<Position> {
         let view = past.view;
+        let spans_until = |lane: &Lane<'_>, end| {
+            SmallVec::<[Span; 2]>::from_iter(lane.holds.ranges.having(view, Span::new(start, end)))
+        };
+        if past.scope == Scope::Changed && !past.is_near && !view.is_stale {
+            let step = (&spans_until(lane, end)[..], scope);
+            if let Some(page_end) = self.take_common_page(lane, past, step, allowed.work) {
+                return Some(page_end.min(end));
+            }
+        }
         let spans = loop {
-            let spans = lane.holds.ranges.having(view, Span::new(start, end));
-            let spans = SmallVec::<[Span; 2]>::from_iter(spans);
+            let spans = spans_until(lane, end);
             // Targets after the last change share one name.
             let named = match scope.target() {
                 Some(target) => scope.with_target(target.min(changed).max(view.index)),
@@ -332,6 +390,18 @@ impl Pull<'_> {
                 }
             }
         };
+        self.arrive(lane, spans, view, scope);
+        Some(end)
+    }
+
+    /// Gives some spans that had `view` the one that a step has brought them to.
+    pub(super) fn arrive(
+        &mut self,
+        lane: &mut Lane<'_>,
+        spans: impl IntoIterator<Item = Span>,
+        view: View,
+        scope: Scope,
+    ) {
         let to = match scope.target() {
             Some(index) => View {
                 index,
@@ -348,6 +418,5 @@ impl Pull<'_> {
             (self.steps.targets_sent).extend([to.index].into_iter().chain(deferred));
         }
         lane.holds.advance(spans, to);
-        Some(end)
     }
 }
