@@ -7,6 +7,9 @@ acknowledged.
 
 CONTROL=1: the policies are short.
 END=1: a second feed has longer paths, and the first then hangs up. That leaves no ACK to hold back.
+STALLED=30: so many other clients have stopped reading in their first table.
+JOINING=12: so many other clients with those policies connect as the flood begins, to a table of 100,000 routes.
+CHURN=1: every seventh UPDATE of the feed changes routes that it has just sent, so all count as churn.
 """
 
 import fcntl
@@ -16,11 +19,12 @@ import socket
 import termios
 import time
 
-from common import Peer, config, run, update, wait_for
+from common import Peer, attribute, config, run, update, wait_for
 from shares import keys
 
 ROUTES, TOGETHER, CLIENTS = 600_000, 20, 10
 TERMS = 20 if os.environ.get("CONTROL") == "1" else int(os.environ.get("TERMS", "400"))
+STALLED, JOINING, CHURN = (int(os.environ.get(name, "0")) for name in ("STALLED", "JOINING", "CHURN"))
 
 
 def groups():
@@ -28,6 +32,8 @@ def groups():
     for n in range(CLIENTS):
         text += f'[group.g{n}]\nrole = "client"\nexport = "p{n}"\n[policy.p{n}]\ndefault = "accept"\n'
         text += f'[[peer]]\naddress = "198.19.0.{n + 1}"\ngroup = "g{n}"\n'
+        for other in range(n, JOINING, CLIENTS):
+            text += f'[[peer]]\naddress = "198.19.2.{other + 1}"\ngroup = "g{n}"\n'
         for term in range(TERMS):
             # No index can rule out an expression that has such letters of its own.
             letters = "".join(chr(ord("a") + int(it)) for it in str(term))
@@ -41,6 +47,15 @@ def table_of(feed, length=1):
     return b"".join(
         update(feed.attributes(path=[*path, 100_000 + at]), b"".join(it[1] for it in keys(at, TOGETHER)))
         for at in range(0, ROUTES, TOGETHER)
+    )
+
+
+def churn_of(feed):
+    """The same routes. Every sixth UPDATE is first sent with another path."""
+    return b"".join(
+        update(feed.attributes(path=[feed.asn, origin + at]), b"".join(it[1] for it in keys(at, TOGETHER)))
+        for at in range(0, ROUTES, TOGETHER)
+        for origin in ([900_000] * (at % (6 * TOGETHER) == 0) + [100_000])
     )
 
 
@@ -60,23 +75,43 @@ def check_end(feed, clients):
     return ["clients lacked routes 30 s after a session's end"] * (not is_in_time)
 
 
+def fill(feed, clients, routes, together, more):
+    """Gives the clients an older table, which is no part of the flood."""
+    updates = [
+        update(feed.attributes(more, [feed.asn, 100_000 + at]), b"".join(it[1] for it in keys(at, together)))
+        for at in range(ROUTES, ROUTES + routes, together)
+    ]
+    send(feed, b"".join(updates))
+    wanted = sum(len(it) + 7 for it in updates)
+    assert wait_for(lambda: all(it.received >= wanted for it in clients), 100), "the older table did not come"
+    return wanted
+
+
 def check(lab):
     feed = Peer("198.18.1.1", ipv6=False, keep=False)
     clients = [Peer(f"198.19.0.{n + 1}", ipv6=False, keep=False) for n in range(CLIENTS)]
     time.sleep(2)
-    table = table_of(feed)
+    table, older, others = table_of(feed), 0, []
+    flood = churn_of(feed) if CHURN else table
+    if STALLED:
+        older = fill(feed, clients, 2000, 1, attribute(0xC0, 8, b"".join(it.to_bytes(4, "big") for it in range(1, 500))))
+        others = [Peer(f"198.19.1.{n + 1}", ipv6=False, keep=False, reads=False, buffer=4096) for n in range(STALLED)]
+        time.sleep(5)
+    elif JOINING:
+        older = fill(feed, clients, 100_000, TOGETHER, b"")
+        clients += [Peer(f"198.19.2.{n + 1}", ipv6=False, keep=False) for n in range(JOINING)]
     began = time.monotonic()
-    send(feed, table)
+    send(feed, flood)
     quiet = time.monotonic()
     # Each UPDATE gains a LOCAL_PREF.
-    wanted = len(table) + 7 * ROUTES // TOGETHER
+    wanted = older + len(table) + 7 * ROUTES // TOGETHER
     percent = 100 * min(it.received for it in clients) // wanted
     wait_for(lambda: all(it.received >= wanted for it in clients), 150)
     late = time.monotonic() - quiet
     print(f"acknowledged after {quiet - began:.1f} s with {percent}% exported, and the rest took {late:.1f} s")
     if os.environ.get("END") == "1":
         return check_end(feed, clients)
-    ended = [f"the session of {it.address} ended: {it.ended}" for it in [feed, *clients] if it.ended]
+    ended = [f"the session of {it.address} ended: {it.ended}" for it in [feed, *clients, *others] if it.ended]
     return ended + [f"clients lacked routes for {late:.0f} s after input was quiet"] * (late > 30)
 
 

@@ -276,7 +276,7 @@ fn a_flood_is_acknowledged_only_as_its_markers_come_back() {
     assert!((64 << 10..65 << 10).contains(&first), "{first}");
     session.begin_barrier();
     assert!(session.pass_barrier(), "the rest is owed nothing");
-    assert!(session.take_marker(marker, now));
+    assert!(session.take_marker(marker, now).is_some());
     assert_eq!(acknowledged(&mut session), first);
     session.handle_passed(Passed::near(marker), now + crate::clock::TICK / 2);
     assert!(acknowledged(&mut session) >= 2 * first);

@@ -119,7 +119,7 @@ impl Flood {
         }
         session.begin_checkpoint();
         session.end_checkpoint();
-        if session.take_marker(self.marker.next(), now) {
+        if session.take_marker(self.marker.next(), now).is_some() {
             self.marker = self.marker.next();
             self.markers.push_back((now, self.marker));
         }
