@@ -47,4 +47,4 @@ scale:
 
 test:
 	@scripts/need.sh test
-	@scripts/test.sh
+	@scripts/checks/suite.py
