@@ -8,7 +8,7 @@ acknowledged.
 CONTROL=1: the policies are short.
 END=1: a second feed has longer paths, and the first then hangs up. That leaves no ACK to hold back.
 STALLED=30: so many other clients have stopped reading in their first table.
-JOINING=12: so many other clients with those policies connect as the flood begins, to a table of 100,000 routes.
+JOINING=40: so many more such clients connect as the flood begins, to a table of 500,000 routes.
 CHURN=1: every seventh UPDATE of the feed changes routes that it has just sent, so all count as churn.
 """
 
@@ -29,11 +29,9 @@ STALLED, JOINING, CHURN = (int(os.environ.get(name, "0")) for name in ("STALLED"
 
 def groups():
     draw, text = random.Random(1), "[memory]\nbudget_mib = 4096\n"
-    for n in range(CLIENTS):
+    for n in range(CLIENTS + JOINING):
         text += f'[group.g{n}]\nrole = "client"\nexport = "p{n}"\n[policy.p{n}]\ndefault = "accept"\n'
         text += f'[[peer]]\naddress = "198.19.0.{n + 1}"\ngroup = "g{n}"\n'
-        for other in range(n, JOINING, CLIENTS):
-            text += f'[[peer]]\naddress = "198.19.2.{other + 1}"\ngroup = "g{n}"\n'
         for term in range(TERMS):
             # No index can rule out an expression that has such letters of its own.
             letters = "".join(chr(ord("a") + int(it)) for it in str(term))
@@ -98,8 +96,8 @@ def check(lab):
         others = [Peer(f"198.19.1.{n + 1}", ipv6=False, keep=False, reads=False, buffer=4096) for n in range(STALLED)]
         time.sleep(5)
     elif JOINING:
-        older = fill(feed, clients, 100_000, TOGETHER, b"")
-        clients += [Peer(f"198.19.2.{n + 1}", ipv6=False, keep=False) for n in range(JOINING)]
+        older = fill(feed, clients, 500_000, TOGETHER, b"")
+        clients += [Peer(f"198.19.0.{CLIENTS + n + 1}", ipv6=False, keep=False) for n in range(JOINING)]
     began = time.monotonic()
     send(feed, flood)
     quiet = time.monotonic()
