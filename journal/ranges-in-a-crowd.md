@@ -28,7 +28,7 @@ Clients then share few steps: a node encoded 148,000 of them, against 32,000 whe
 | Near that limit, the youngest neighbouring ranges of a backlog are sent early, and so join. | `export/coalescing.rs` |
 | Reports share each slot's sorted pins, and export keeps counts that only differences change. | `exporting/pin_counts.rs` |
 | A step retries wants that found no encoding left only until they have 4,096 ranges together. | `exporting/subscribers.rs` |
-| A marker is answered for churn and for bulk work. Only bulk work waits for backlogs, and only if those are over a quarter of all sessions, and outnumber first tables. A backlog that began with slow reading never counts. | `slot/pacing.rs` |
+| A marker is answered for churn and for bulk work. Only bulk work waits for backlogs. Heavy churn counts as bulk work. A backlog that began with slow reading never counts. | `slot/pacing.rs` |
 | A copy's messages say how long they waited inside nodes, and none is dropped. | `copy_message.rs` |
 | A joiner gets 64 copies at a time, from all owners alike. It asks before the floor has passed, and asks each owner from another position. | `placement.rs`, `exporting/transfer.rs` |
 
@@ -55,8 +55,32 @@ The load is 180 GB in 1,700 million UPDATEs. The generator alone needs 21 s of a
 | that with 64 copies at a time, and old values in pieces of 256 KB | 19.2 | 155 | 4 | 155 | 31.9 | 5 |
 | 16 copies, delays in messages, early questions from different positions | 26.1 | 118 | 3 | 258 | 39.0 | 315 |
 
-**What was built in the end has not been timed at this size.** It joins the last two rows of the rejoin, and lets coalescing take 512 changes instead of 4,096, as the joining clients seemed to pay for it.
-For the talkers it has the rule of the quarter in place of no wait at all. With 700 talkers on five cores, that rule took a bulk marker's mean wait from 131 to 44 ms, and the time stayed bound by the processors.
+What was built joins the last two rows of the rejoin, and lets coalescing take 512 changes instead of 4,096, as the joining clients seemed to pay for it.
+A tester timed that, with counters, and with the two loads in turns. In these runs **a flood still passed while prompt clients' first tables outnumbered backlogs**, which the next section undoes.
+
+| run | talkers right after, s | waited, s | rejoin settled after, s | prompt clients' p99, ms | joining clients were right after, s | waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 53.9, and its next phase met the run's limit of 75 s | 495 | not after 10 s, when the run's limit of 150 s ended it | | | 1,197 |
+| 2 | 46.3 | 137 | 14.4 | 128 | 20.0 | 184 |
+| 3 | 31.2 | 0.2 | 13.9 | 140 | 21.5 | 1.2 |
+
+## P3 against the talkers' time
+
+The first fix let a flood pass while first tables outnumbered backlogs, and let all churn pass. Both broke P3 where 4833e38c kept it ([1900](bugs/bug-1900-flood-passes-beside-first-tables.md), [1901](bugs/bug-1901-heavy-churn-outruns-export.md)).
+These are single runs of `flood_outruns_export.py`, several at a time on five cores. Each cell has the seconds until the flood was acknowledged, and from then until clients had it.
+
+| | 4833e38c | the first fix | now |
+| --- | --- | --- | --- |
+| `STALLED=30 TERMS=1000` | 110, 8 | 9, **63** | 120, 14 |
+| `CHURN=1 TERMS=1000` | 70, 0.1 | 8, **over 150** | 115, 0.2 |
+| `JOINING=40 TERMS=150` | 69, 4 | 9, 25 | 74, 12 |
+| `JOINING=40 TERMS=220` | 148, 17 | 36, **36** | 70, 1.5 |
+
+With an older table of only 100,000 routes, the joining clients did not make the flood pass. With `TERMS=400` none of the three had ended after 370 s.
+
+The talkers are the same situation as `JOINING`: their input ends after 10 to 20 s, and export needs 20 to 30 s more. No count of sessions tells the two apart, so the exception was removed. [`flood-passes-first-tables.patch`](../experiments/flood-passes-first-tables.patch) keeps it.
+**What is left has not been timed at full size.** The one run of the talkers with the same waits took 56 s, which misses the 40 s that were asked for.
+The waste is that a flood which waits gets 2,000 prefixes a second, while export could take about 17,000. Pacing at export's own rate, with up to 20 s of backlog, should give both. It has not been built.
 
 ## The study's options
 
@@ -79,9 +103,9 @@ That smaller rejoin also ran twice with most of the changes above and 16 copies 
 ## Costs, and what is left
 
 - **In a crowd, few changes overtake a backlog.** With 400 dual-stack sessions behind on a node, about 10 can be ahead of each table, so bugs 902 and 1300 return there. A second index in each view, for "and all single changes up to here", would cost no range.
-- **Churn is no longer slowed for clients that export cannot keep up with,** and a flood is not while first tables outnumber them. Their backlog is at most one table.
+- **Up to 4,000 changes a second from each peer are not slowed for clients that export cannot keep up with.** Their backlog is at most one table.
 - While a slot has a joiner its sessions are in no stream, and that is now true of more slots at once.
-- The rejoin's first phase, in which 60 eBGP peers send 4M paths to 2,400 clients, took 32 to 47 s. It was not traced.
+- The rejoin's first phase, in which 60 eBGP peers send 4M paths to 2,400 clients, took 16 to 72 s. It was not traced.
 - Coalescing uses the encoder for steps that no other peer shares. When the encoder is full, that delays first tables.
 
 ## Wrong guesses
