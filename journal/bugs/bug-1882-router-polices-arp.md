@@ -7,7 +7,7 @@ With no answers, a frozen peer's session lasted 20 s instead of 9, and a new cli
 
 **The cause.** Eight unanswered requests in 0.4 s meant that the data path was down, and each node asked up to 20 times a second.
 
-**The fix.** Once a gateway has missed a request, evidence that it forwards counts as an answer, and it is asked once a second. When the evidence stops, the quick requests resume, so a dead gateway is found in the same 0.5 s.
+**The fix.** Once a gateway has missed a request, evidence that it forwards keeps it alive, and it is asked once a second. At first evidence counted as an answer, which caused [bug 1950](bug-1950-old-router-keeps-the-gateway.md). When the evidence stops, the quick requests resume, so a dead gateway is found in the same 0.5 s.
 
 | evidence | how |
 | --- | --- |

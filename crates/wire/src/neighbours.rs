@@ -10,8 +10,10 @@
 //! may be checking its address, and a probe would take that from it. So it is asked from an alias for as
 //! long as it answers those. Two probes follow a question that it misses, to show whether it still does.
 //!
-//! Routers police ARP. So once a gateway has missed a request, any evidence that it forwards counts as an
-//! answer, and while that lasts it is asked only once a second (RFC 4861 sections 7.2.2 and 7.3.1).
+//! Routers police ARP. So once a gateway has missed a request, any evidence that it forwards keeps it
+//! alive, and while that lasts it is asked only once a second (RFC 4861 sections 7.2.2 and 7.3.1).
+//! But a router that has given the gateway's address to another may still forward. So evidence is no
+//! answer: missed requests lead to a broadcast as quickly with it as without.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -31,7 +33,7 @@ const FRESH_FOR: Duration = RETRY.saturating_mul(3);
 const CONFIRMED_GAP: Duration = Duration::from_secs(1);
 /// After this many questions without an answer, the gateway's MAC may have changed.
 const BROADCAST_AFTER: u8 = 3;
-/// After this many it is silent. Questions are counted, not time, so our own pauses prove nothing.
+/// After this many, with no evidence of forwarding either, it is silent. Questions are counted, not time, so our own pauses prove nothing.
 const SILENT_AFTER: u8 = 8;
 /// So many questions from the alias, a minute's worth, and a gateway gets a probe after all. It may have
 /// been replaced. The wait then doubles.
@@ -115,7 +117,9 @@ impl Entry {
 struct Gateway {
     address: IpAddr,
     entry: Entry,
+    /// The requests since its last answer, and those of them since the last evidence of forwarding.
     unanswered: u8,
+    unconfirmed: u8,
     /// The questions since it last fell silent, or came back.
     asked: u32,
     last_asked_at: Option<Instant>,
@@ -135,10 +139,21 @@ impl Gateway {
         (self.missed_at.max(self.confirmed_at)).is_some_and(|at| now < at + CONFIRMED_GAP)
     }
 
+    fn is_silent(&self) -> bool {
+        self.unconfirmed >= SILENT_AFTER
+    }
+
+    /// Whether a request is unanswered, and no broadcast has yet asked who has the address now.
+    fn may_have_moved(&self) -> bool {
+        (1..=BROADCAST_AFTER).contains(&self.unanswered)
+    }
+
     fn confirm(&mut self, at: Instant) {
-        (self.confirmed_at, self.unanswered) = (Some(at), 0);
-        let latest = self.last_asked_at.map(|asked_at| asked_at + CONFIRMED_GAP);
-        self.entry.ask_at = latest.min(Some(at + FRESH_FOR));
+        (self.confirmed_at, self.unconfirmed) = (Some(at), 0);
+        if !self.may_have_moved() {
+            let latest = self.last_asked_at.map(|asked_at| asked_at + CONFIRMED_GAP);
+            self.entry.ask_at = latest.min(Some(at + FRESH_FOR));
+        }
     }
 }
 
@@ -160,6 +175,7 @@ impl Neighbours {
                 address,
                 entry: Entry::default(),
                 unanswered: SILENT_AFTER,
+                unconfirmed: SILENT_AFTER,
                 asked: 0,
                 last_asked_at: None,
                 missed_at: None,
@@ -192,7 +208,7 @@ impl Neighbours {
     /// The best of the gateways that are of the same IP version as `address`.
     fn gateway_to(&self, address: IpAddr) -> Option<&Gateway> {
         let fits = |it: &&Gateway| it.address.is_ipv4() == address.is_ipv4();
-        let rank = |it: &&Gateway| (it.unanswered >= SILENT_AFTER, it.is_avoided);
+        let rank = |it: &&Gateway| (it.is_silent(), it.is_avoided);
         self.gateways.iter().filter(fits).min_by_key(rank)
     }
 
@@ -200,7 +216,7 @@ impl Neighbours {
         self.gateways.iter().map(|it| GatewayState {
             address: it.address,
             mac: it.entry.mac,
-            is_silent: it.unanswered >= SILENT_AFTER,
+            is_silent: it.is_silent(),
             has_missed: it.missed_at.is_some(),
             is_avoided: it.is_avoided,
         })
@@ -210,7 +226,7 @@ impl Neighbours {
         for gateway in &mut self.gateways {
             if let Some(state) = states.iter().find(|it| it.address == gateway.address) {
                 (gateway.entry.mac, gateway.is_avoided) = (state.mac, state.is_avoided);
-                gateway.unanswered = if state.is_silent { SILENT_AFTER } else { 0 };
+                gateway.unconfirmed = if state.is_silent { SILENT_AFTER } else { 0 };
             }
         }
     }
@@ -267,7 +283,8 @@ impl Neighbours {
                     gateway.asked = 0;
                 }
                 gateway.answers_alias = heard.answers_alias;
-                (gateway.entry, gateway.unanswered) = (fresh(FRESH_FOR), 0);
+                gateway.entry = fresh(FRESH_FOR);
+                (gateway.unanswered, gateway.unconfirmed) = (0, 0);
             }
         }
         // An unsolicited message never pushes out an entry, so a flood of it cannot cut off a live session.
@@ -302,7 +319,7 @@ impl Neighbours {
     /// ACKs keep a gateway alive, but do not revive one: idle sessions' KEEPALIVEs would make it flap.
     pub(crate) fn confirm_delivery(&mut self, address: IpAddr, at: Instant, now: Instant) {
         let is_news = |it: &&Gateway| it.confirmed_at < Some(at) && now < at + FRESH_FOR;
-        let is_wanted = |it: &&Gateway| it.is_doubted(now) && it.unanswered < SILENT_AFTER;
+        let is_wanted = |it: &&Gateway| it.is_doubted(now) && !it.is_silent();
         if let Some(gateway) = self.gateway_to(address).filter(is_news).filter(is_wanted) {
             self.confirm(gateway.address, at);
         }
@@ -349,13 +366,8 @@ impl Neighbours {
     pub(crate) fn poll_question(&mut self, now: Instant) -> Option<(IpAddr, Option<Mac>, bool)> {
         let is_due = |gateway: &&mut Gateway| gateway.entry.ask_at.is_none_or(|at| now >= at);
         let gateway = self.gateways.iter_mut().find(is_due)?;
-        let (gap, mac) = match gateway.unanswered {
-            ..BROADCAST_AFTER => (RETRY, gateway.entry.mac),
-            BROADCAST_AFTER..SILENT_AFTER => (RETRY, None),
-            SILENT_AFTER.. => (RETRY * 2, None),
-        };
-        let fresh_until = gateway.confirmed_at.map(|at| at + FRESH_FOR);
-        gateway.entry.ask_at = fresh_until.max(Some(now + gap));
+        let gap = RETRY * (1 + u32::from(gateway.is_silent()));
+        let mac = (gateway.entry.mac).filter(|_| gateway.unanswered < BROADCAST_AFTER);
         if gateway.last_asked_at.replace(now).is_some() && gateway.unanswered > 0 {
             gateway.missed_at = Some(now);
         }
@@ -367,6 +379,9 @@ impl Neighbours {
             (true, _) => !is_rare_turn || gateway.asked < PROBED_AFTER,
         };
         gateway.unanswered = gateway.unanswered.saturating_add(1);
+        gateway.unconfirmed = gateway.unconfirmed.saturating_add(1);
+        let confirmed_at = gateway.confirmed_at.filter(|_| !gateway.may_have_moved());
+        gateway.entry.ask_at = confirmed_at.map(|at| at + FRESH_FOR).max(Some(now + gap));
         if gateway.unanswered == BROADCAST_AFTER {
             gateway.asked = 0;
         }
@@ -374,7 +389,7 @@ impl Neighbours {
     }
 
     pub(crate) fn is_gateway_silent(&self, address: IpAddr) -> bool {
-        (self.gateway_to(address)).is_some_and(|it| it.unanswered >= SILENT_AFTER)
+        (self.gateway_to(address)).is_some_and(Gateway::is_silent)
     }
 
     pub(crate) fn misses_gateway_to(&self, peer: IpAddr) -> bool {
@@ -453,7 +468,24 @@ mod tests {
             }
         });
         let by_acks = without_answers(|it, gateway, now| it.confirm_delivery(gateway, now, now));
-        assert_eq!([by_echoes, by_acks], [(11, Duration::from_millis(499)); 2]);
+        assert_eq!([by_echoes, by_acks], [(13, Duration::from_millis(499)); 2]);
+    }
+
+    #[test]
+    fn bug_1950_a_router_that_still_forwards_delays_no_search_for_the_gateways_new_mac() {
+        let (start, gateway) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        let (mut neighbours, mut asked) = (Neighbours::default(), Vec::new());
+        neighbours.configure(&[gateway], Vec::new());
+        neighbours.learn(answer(gateway, Mac([2; 6])), start);
+        for ms in 0..2500 {
+            let now = start + Duration::from_millis(ms);
+            asked.extend(neighbours.poll_question(now).map(|it| (ms, it.1)));
+            if neighbours.doubted(now).next().is_some() {
+                neighbours.confirm(gateway, now);
+            }
+        }
+        let broadcasts = asked.iter().filter(|it| it.1.is_none()).map(|it| it.0);
+        assert_eq!(Vec::from_iter(broadcasts), [300, 1300, 2300]);
     }
 
     #[test]
