@@ -12,7 +12,7 @@ Fixed for flowspec. EVPN type 5 is open.
 The test is `bug_917_a_rule_loses_the_bits_after_a_prefix_but_not_after_an_offset`.
 
 **What is left.** RFC 9136 does not call these bits irrelevant, and FRR 8.4 and GoBGP 3.10 keep such an EVPN route too.
-After a hand-over back to an older release, that holds the cleared rule, and misses a withdrawal with the bits set.
+A hand-over back to an older release is refused ([bug 1951](bug-1951-going-back-strands-a-rule.md)).
 
 **The first fix** cleared the bits ([the patch](../../experiments/clear-spare-bits.patch)), and the case passed. It caused bugs [1194](bug-1194-rule-with-an-offset.md) and [1195](bug-1195-upgrade-withdraws-a-respelt-route.md).
 Those hurt peers that spell a route in one way, while this bug needs a peer that spells it in two.

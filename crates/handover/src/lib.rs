@@ -20,9 +20,12 @@ pub const ALPN: &[u8] = b"stratus-handover";
 /// No request or reply is longer.
 pub const LONGEST_MESSAGE_BYTES: usize = 1 << 30;
 /// The names in a `requires` list that this release understands. All of the first format needs none.
-const FEATURES: [&str; 1] = [EARLIER_UPDATES];
+const FEATURES: [&str; 2] = [EARLIER_UPDATES, FLOWSPEC_SPARE_BITS];
 /// The feature of [`Run::earlier_updates`].
 pub const EARLIER_UPDATES: &str = "earlier-updates";
+/// The peer has set bits after a prefix in a flowspec rule, and the rule is held without them.
+/// A release that keeps such bits would miss the rule's withdrawal.
+pub const FLOWSPEC_SPARE_BITS: &str = "flowspec-spare-bits";
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

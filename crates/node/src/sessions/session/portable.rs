@@ -71,7 +71,9 @@ impl Replica {
         };
         let families = phase.routing().map(|it| it.dialect.families);
         handover::Session {
-            requires: Vec::new(),
+            requires: Vec::from_iter(
+                (faults.has_spare_bits).then(|| handover::FLOWSPEC_SPARE_BITS.to_owned()),
+            ),
             state: state.into(),
             connection: Some(self.write_connection(acked)),
             our_open: origin.open.encode().into(),
@@ -211,6 +213,8 @@ impl Replica {
         }
         (replica.life.since_s, replica.life.moves) = (session.established_unix_s, session.moves);
         replica.faults.count = session.faulty_updates;
+        replica.faults.has_spare_bits =
+            (session.requires.iter()).any(|it| it == handover::FLOWSPEC_SPARE_BITS);
         Ok(replica)
     }
 }
