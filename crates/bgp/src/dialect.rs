@@ -14,12 +14,13 @@ pub(crate) const AS_TRANS: u16 = 23456;
 
 /// How to read a labelled NLRI whose first label lacks the bottom-of-stack bit, if it fits both one label
 /// and a stack, and the Multiple Labels capability was not exchanged. The two readings name different prefixes.
+/// In a VPN, this decides only if the route distinguisher is valid in both readings, or in neither.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum AmbiguousLabels {
-    /// Both prefixes are treated as withdrawn, unless only one reading has a valid route distinguisher.
+    /// Both prefixes are treated as withdrawn.
     #[default]
     Refuse,
     /// As one label (RFC 8277 section 2.2).

@@ -113,15 +113,13 @@ impl Labelled {
         let has_valid_rd = |depth: usize| matches!(body[3 * depth..], [0, 0..=2, ..]);
         // Those who repeat a stack leave the traffic class of each label zero.
         let repeats_stack = || labels[1..stack].iter().all(|it| it[2] & 0x0e == 0);
-        Some(match field.ambiguous_labels {
-            AmbiguousLabels::Single => (1, None),
-            AmbiguousLabels::Stack => (stack, None),
-            _ if self.has_rd() => match [1, stack].map(has_valid_rd) {
-                [false, true] => (stack, None),
-                [true, false] => (1, None),
-                _ => (1, Some(stack)),
-            },
-            _ if !field.is_withdrawal => (1, Some(stack)),
+        let valid_rds = self.has_rd().then(|| [1, stack].map(has_valid_rd));
+        Some(match (valid_rds, field.ambiguous_labels) {
+            (Some([true, false]), _) => (1, None),
+            (Some([false, true]), _) => (stack, None),
+            (_, AmbiguousLabels::Single) => (1, None),
+            (_, AmbiguousLabels::Stack) => (stack, None),
+            _ if self.has_rd() || !field.is_withdrawal => (1, Some(stack)),
             _ if field.has_label_stacks && repeats_stack() => (stack, None),
             // Such a stack would have been refused, so the label means nothing (RFC 8277 section 2.4).
             _ => (1, None),

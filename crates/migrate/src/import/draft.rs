@@ -101,6 +101,10 @@ impl Neighbor {
             "families",
             Vec::from_iter(each.keys().map(Family::to_string)),
         );
+        // BIRD and FRR read labels up to the bottom-of-stack bit (RFC 3107), with or without a capability.
+        if each.contains_key(&Family::Ipv4Labelled) || each.contains_key(&Family::Ipv6Labelled) {
+            self.set("ambiguous_labels", "stack");
+        }
         let limits = each
             .iter()
             .filter_map(|(family, limit)| Some((family.to_string(), (*limit)?.into())));

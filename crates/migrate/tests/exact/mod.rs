@@ -131,6 +131,21 @@ fn bird_reads_and_and_or_from_the_left() {
 }
 
 #[test]
+fn bug_1952_labelled_peers_may_go_on_sending_stacks() {
+    use bgp::AmbiguousLabels::{Refuse, Stack};
+    let labelled = " address-family ipv6 labeled-unicast\n neighbor 10.0.0.1 activate";
+    for (text, due) in [
+        (bird("", "ipv4 mpls;"), Stack),
+        (frr(labelled, ""), Stack),
+        (bird("", "ipv4; vpn4 mpls;"), Refuse),
+    ] {
+        let (config, _) = imported(&text);
+        let group = &config.peer(ip(PEER)).unwrap().group;
+        assert_eq!(group.ambiguous_labels, due, "{text}");
+    }
+}
+
+#[test]
 fn birds_tests_of_a_prefix_hold_in_birds_families() {
     let keys = [
         "10.0.0.0/8",

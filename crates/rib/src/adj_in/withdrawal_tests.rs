@@ -141,6 +141,20 @@ fn bug_1192_the_groups_key_says_which_is_meant() {
 }
 
 #[test]
+fn bug_1953_the_groups_key_does_not_overrule_a_route_distinguisher() {
+    const ROUTE: &str = "0000fde800000001 0a0101";
+    for meaning in [AmbiguousLabels::Single, AmbiguousLabels::Stack] {
+        let mut session = Session::new(Family::Vpnv4, 0);
+        session.dialect.ambiguous_labels = meaning;
+        let announced = session.announce(&format!("70 000641 {ROUTE}"));
+        assert_eq!(announced, ["65000:1:10.1.1.0/24"]);
+        assert_eq!(session.withdraw(&format!("70 000640 {ROUTE}")), [""; 0]);
+        let stack = session.announce("78 000640 03e811 0000fde800000001 0a");
+        assert_eq!(stack, ["65000:1:10.0.0.0/8"]);
+    }
+}
+
+#[test]
 fn labels_that_read_only_one_way_need_neither_the_key_nor_the_capability() {
     let check = |nlri, route| comes_and_goes(Family::Ipv4Labelled, 0, nlri, route);
     check("48 000640 03e811 0a0001", "ipv4-labelled:10.0.1.0/24");
