@@ -7,7 +7,8 @@
 **The cause.** The filter at the AS border did not know the route's family.
 
 **The fix.** `Family::needs_attribute` lists the internal attributes that belong to each service. They pass in and out, and a malformed one costs the route as it does in iBGP. `attributes.discard` still wins.
-Import's cache for changed ROAs and IGP costs had no family in its key, so two families' routes with equal bytes could have shared a result. It has one now.
+
+**A wrong guess.** Import's cache for changed ROAs seemed to need the family in its key. But a set's id already differs by family, as `two_families_with_equal_attributes_are_each_imported_anew` shows.
 
 **The test.** The case, and the three tests whose names begin with `bug_1850`.
 

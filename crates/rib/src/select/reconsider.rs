@@ -141,9 +141,6 @@ impl<F: TableFormat> Basis<F> {
     }
 }
 
-/// Routes of one family and one [class](config::Policy::class) are imported alike.
-type Class = (bgp::Family, u64);
-
 /// The facts that all shards are on their way to.
 #[derive(Default)]
 pub(super) struct Reconsidering {
@@ -155,7 +152,8 @@ pub(super) struct Reconsidering {
     /// How many routes of standbys have lately changed, and for how long that is remembered.
     lead: (usize, u32),
     /// What has become of a set, by its session, the versions of the policy and the facts, and the class.
-    made: HashMap<(PoolId, SessionId, PolicyVersion, LogIndex, Class), Set, SecretHash>,
+    /// A set belongs to one family, as its [`Age`](super::store::Age) is part of its identity.
+    made: HashMap<(PoolId, SessionId, PolicyVersion, LogIndex, u64), Set, SecretHash>,
 }
 
 impl Shards {
@@ -411,7 +409,7 @@ impl<F: TableFormat> Slice<'_, F> {
             return Some(self.store.reprice(path, self.config, facts, self.buffers));
         };
         let to = import.validated(Destination::of::<F>(key), received, facts);
-        let class = (to.family(), import.policy.class(to));
+        let class = import.policy.class(to);
         let name = (
             id,
             source.session,

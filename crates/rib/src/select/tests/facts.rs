@@ -113,6 +113,31 @@ impl Owner {
 }
 
 #[test]
+fn two_families_with_equal_attributes_are_each_imported_anew() {
+    const NEXT_HOP: &str = "[[policy.in.term]]\nthen.next_hop = '2001:db8::9'";
+    let mut owner = Owner::with(&format!("{RULES}{NEXT_HOP}"));
+    // Import's results are remembered within one shard.
+    let ipv6 = prefix("2001:d00::/24");
+    let mut ipv4 = (0..=u16::MAX).map(|n| prefix(&format!("20.{}.{}.0/24", n >> 8, n & 255)));
+    let ipv4 = ipv4.find(|&it| shard_of(it) == shard_of(ipv6)).unwrap();
+    let prefixes = [ipv4, ipv6];
+    let attrs = Attributes {
+        next_hop: "2001:db8::1".parse().unwrap(),
+        ..through(&[1])
+    };
+    owner.learn(&facts(prefixes.map(|it| (it, 2)), []));
+    for prefix in prefixes {
+        owner.send(&source(Role::Ebgp, 1), prefix, Some(&attrs));
+    }
+    owner.outcome();
+    assert_eq!(prefixes.map(|it| owner.best(it)), [None, None]);
+    owner.learn(&facts(prefixes.map(|it| (it, 1)), []));
+    owner.outcome();
+    let next_hops = prefixes.map(|it| owner.best(it).unwrap().1.next_hop.to_string());
+    assert_eq!(next_hops, ["2001:db8::1", "2001:db8::9"]);
+}
+
+#[test]
 fn decisions_depend_only_on_the_last_facts_and_nothing_is_left_over() {
     for seed in 0..200 {
         let (rng, is_ranked) = (&mut StdRng::seed_from_u64(seed), seed % 2 == 0);
