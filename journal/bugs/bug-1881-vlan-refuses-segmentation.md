@@ -14,4 +14,5 @@ Sending on the parent interface would bypass the VLAN's queue and filters.
 
 **The test.** `bug_1881_a_frame_is_cut_as_the_device_would_cut_it`. The refusal itself needs that kernel, so no case has it.
 
-**What is left.** Behind a qdisc on the VLAN itself the kernel would drop the frame later, with no error (read, not tried).
+**What is left.** Behind a qdisc on the VLAN itself the kernel would drop the frame later, with no error (read, not tried). Nodes cannot learn that from the send, so `doctor` watches for its frame on a second socket, and fails if that never leaves.
+In `doctor_finds_dropped_segments.py`, a qdisc that drops the frame stands in for that kernel.

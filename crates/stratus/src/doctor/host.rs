@@ -8,7 +8,7 @@ use wire::Mac;
 
 use super::check::{Check, Outcome};
 use super::forwarding;
-use super::segment::Segment;
+use super::segment::{Segment, Segmentation};
 
 /// What a node has found.
 #[derive(Default, Serialize, Deserialize)]
@@ -51,12 +51,12 @@ impl Host {
             note(self::gateway(gateway, mac, config, node));
             host.gateways.extend(mac.map(|mac| (gateway, mac)));
         }
-        let mut addresses = config.router.addresses.iter();
-        if let Some(error) = addresses.find_map(|&it| segment.refusal_to_segment(it)) {
-            note(Ok(format!(
-                "the kernel refuses TCP segmentation offload on {}: {error}; the node cuts its segments itself, and a newer kernel saves that processor time",
-                node.interface
-            )));
+        // An interface that sends nothing at all has been blamed already.
+        if host.gateways.len() == node.gateways.len()
+            && let Some(finding) = (config.router.addresses.iter())
+                .find_map(|&it| segmentation(&segment, it, &node.interface))
+        {
+            note(finding);
         }
         for door in &doors {
             let mut macs = answers.get(door).into_iter().flatten();
@@ -89,6 +89,26 @@ impl Host {
         }
         host
     }
+}
+
+/// None if segmentation offload works.
+fn segmentation(
+    segment: &Segment,
+    address: IpAddr,
+    interface: &str,
+) -> Option<Result<String, String>> {
+    Some(match segment.try_segmentation(address) {
+        Ok(Segmentation::Works) => return None,
+        Ok(Segmentation::Refused(error)) => Ok(format!(
+            "the kernel refuses TCP segmentation offload on {interface}: {error}; the node cuts its segments itself, and a newer kernel saves that processor time"
+        )),
+        Ok(Segmentation::Dropped) => Err(format!(
+            "the kernel drops frames that ask for TCP segmentation on {interface}, so tables are sent very slowly; remove that interface's qdisc, or install a newer kernel"
+        )),
+        Err(error) => Err(format!(
+            "cannot test TCP segmentation on {interface}: {error}"
+        )),
+    })
 }
 
 fn kernel(config: &Config) -> Result<String, String> {

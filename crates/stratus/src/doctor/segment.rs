@@ -1,7 +1,7 @@
 //! A packet socket for tests, beside those of a running node.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
+use std::io::{self, Read};
 use std::net::IpAddr;
 use std::time::Instant;
 
@@ -22,6 +22,13 @@ pub(crate) struct Segment {
     socket: Socket,
     pub(super) interface: sys::Interface,
     tester: Tester,
+}
+
+pub(super) enum Segmentation {
+    Works,
+    Refused(io::Error),
+    /// Behind a qdisc the kernel fails too late to tell the sender.
+    Dropped,
 }
 
 /// Nodes hand frames to each other at the same time, as a door's holder does to an owner.
@@ -81,10 +88,25 @@ impl Segment {
         found
     }
 
-    /// Why the kernel refuses a frame that asks for TCP segmentation, if it does.
-    pub(super) fn refusal_to_segment(&self, address: IpAddr) -> Option<std::io::Error> {
-        let sent = self.socket.send(&self.tester.segments(address).to_vec());
-        sent.err().filter(crate::packets::is_frames_fault)
+    /// What the kernel does with a frame that asks for TCP segmentation.
+    pub(super) fn try_segmentation(&self, address: IpAddr) -> io::Result<Segmentation> {
+        // A socket is shown what other sockets send, once that has passed the qdisc and segmentation.
+        let tap = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
+        tap.attach_filter(&outgoing_to(self.tester.mac))?;
+        sys::bind_to_interface(&tap, self.interface.index, libc::ETH_P_ALL)?;
+        let frame = self.tester.segments(address).to_vec();
+        for _ in 0..ROUNDS {
+            if let Err(error) = self.socket.send(&frame)
+                && crate::packets::is_frames_fault(&error)
+            {
+                return Ok(Segmentation::Refused(error));
+            }
+            _ = sys::wait_readable(&tap, POLL_INTERVAL / 10);
+            if (&tap).read(&mut [0]).is_ok() {
+                return Ok(Segmentation::Works);
+            }
+        }
+        Ok(Segmentation::Dropped)
     }
 
     /// Who announces one of these addresses. It asks nobody, as a router may answer for any address.
@@ -207,6 +229,21 @@ impl Segment {
             false
         })
     }
+}
+
+/// Takes only the frames that this machine sends to `mac`, by its last four bytes.
+fn outgoing_to(Mac([_, _, end @ ..]): Mac) -> [SockFilter; 6] {
+    let load = |at| SockFilter::new((BPF_LD | BPF_ABS | BPF_W) as u16, 0, 0, at);
+    let skip_unless = |value, count| SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, count, value);
+    let take = |bytes| SockFilter::new(BPF_RET as u16, 0, 0, bytes);
+    [
+        load((libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32),
+        skip_unless(libc::PACKET_OUTGOING.into(), 3),
+        load(2),
+        skip_unless(u32::from_be_bytes(end), 1),
+        take(1),
+        take(0),
+    ]
 }
 
 /// Keeps out TCP, and bundles that have frames in them, so that a busy node's traffic is not copied.
