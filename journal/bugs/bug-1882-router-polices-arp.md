@@ -25,6 +25,8 @@ With no answers, a frozen peer's session lasted 20 s instead of 9, and a new cli
 
 Sessions at first reported ACKs at every tick. That shifted the simulator's timing, and one run of `ingress_does_not_keep_returning_to_a_deaf_port_…` then accused both working nodes in the same instant and lost sessions.
 That looks like the open part of [bug 196](bug-196-all-nodes-accused-at-once.md). They now report only after a missed request, which restores the timing and does not fix that fault.
+A tester told that story with 27 timings, each with one thread and with several, both with reports at every tick and without. Both lost a session in the same 2 of 54 runs, at the same instant,
+and no evidence of forwarding was ever counted. So this fix is not the cause. Those losses were not traced.
 
 **The test.** `router_polices_arp.py`, and `bug_1882_a_gateway_that_forwards_is_alive_and_asked_once_a_second`.
 
