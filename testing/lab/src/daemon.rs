@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::IpAddr;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -23,7 +24,8 @@ impl Process {
     /// What it prints goes to `log` in `folder`.
     pub(crate) fn spawn(rig: &Rig, folder: &Path, mut command: Command) -> Result<Self> {
         let log = File::create(folder.join("log"))?;
-        command.stdin(Stdio::null());
+        // The kernel wakes a frozen process if its group is orphaned, as that of the lab's caller may be.
+        command.process_group(0).stdin(Stdio::null());
         command.stdout(log.try_clone()?).stderr(log);
         Ok(Self(rig.peers().spawn(command)?))
     }
