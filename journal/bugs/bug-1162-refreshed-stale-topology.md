@@ -8,4 +8,4 @@
 
 **Test.** `refreshed_stale_topology_withdraws_pes.py`.
 
-**Later.** Stale routes are ignored again, since [an unreachable next hop only loses](../unreachable-next-hops.md).
+**Later.** Stale routes are ignored again, since [an unreachable next hop only loses](../unreachable-next-hops.md). That brought this bug back in a milder form, as [1920](bug-1920-refresh-demotes-living-pes.md).

@@ -7,6 +7,8 @@ Promises: K9, and docs/igp.md: the last costs stay while "some of the routes bel
 Cause: `has_witness` (outside/losses.rs) takes whoever once had a route for a witness as long as it has any route at all,
 though it has none left in that area. `drop_withdrawn` then hides the restarting source from `compute`.
 
+For the Restart Time and 25 s more, its routes must not even lose to a backup. Those without one must stay throughout.
+
 CONTROL=1: the border router has never exported the area.
 """
 
@@ -17,6 +19,7 @@ TEXT = config(
     rest='[igp]\nrouters = ["10.255.0.1"]\ntrack = ["10.255.0.0/24"]\n',
 )
 KEYS, BORDER, AREA = many(100), 3, (21, 22, 23)
+BACKED_UP, BACKUP = KEYS[0], "198.19.0.23"
 LONG_LIVED = struct.pack("!BBHBB", 71, 7, *LINK_STATE, 0x80) + (3600).to_bytes(3, "big")
 
 
@@ -41,6 +44,7 @@ def check(lab):
     fields = [] if CONTROL else area(border)
     area(inner), border.end(), inner.end()
     announce(connect("198.19.0.22"), KEYS, loopback(22))
+    announce(connect(BACKUP), [BACKED_UP], BACKUP, 50)
     client = connect("198.19.1.1")
     assert until(lambda: igp(lab)["routers"] == 15 and len(client.table) == 100, 30)
     time.sleep(3)
@@ -50,7 +54,9 @@ def check(lab):
     assert igp(lab)["routers"] == 15 and len(client.table) == 100
     inner.peer.hang_up(True)
     say("the inner producer restarts")
-    until(lambda: not client.table, 40)
+    if until(lambda: next_hop(client, BACKED_UP) != loopback(22), 25):
+        return ["the living PE lost to its backup within 25 s"]
+    until(lambda: not client.table, 15)
     say(said(cli(lab, "show", "igp", loopback(22))))
     assert not client.ended
     return [f"while the producer restarts, the client has {len(client.table)} of a living PE's 100 routes"] * (len(client.table) < 100)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While a long-lived stale topology is refreshed through another reflector, the routes of living PEs are withdrawn.
+"""While a long-lived stale topology is refreshed through another reflector, the routes of living PEs are withdrawn, or lose to a backup.
 
 Two clusters with the manual's graceful restart peer with each other. The first learns the IGP from the second, whose producer
 restarts and stays away for longer than its Restart Time. It returns with the same topology, and sends it within 2 s: nodes, links,
@@ -51,11 +51,13 @@ def check(net):
     producer, lost = Producer(net, twin), set()
     assert until(lambda: ours.ask("show", "igp").get("routers") == 21, 40)
     time.sleep(5)
-    client = dial(net, "198.19.1.9", ours, (V4,), hold=30, seen=lambda _, key, __, found: found or lost.add(key))
-    source = dial(net, "198.19.1.2", ours, (V4,), hold=30)
+    source, backup = (dial(net, it, ours, (V4,), hold=30) for it in ("198.19.1.2", "198.19.1.3"))
     for router, key in KEYS.items():
         connectors.announce(source, [key], connectors.loopback(router))
-    assert until(lambda: len(client.table) == len(KEYS), 10)
+    time.sleep(2)
+    connectors.announce(backup, list(KEYS.values()), backup.address, 50)
+    client = dial(net, "198.19.1.9", ours, (V4,), hold=30, seen=lambda _, key, __, found: found and found[3] != backup.id or lost.add(key))
+    assert until(lambda: len(client.table) == len(KEYS), 10) and not lost
     producer.peer.hang_up(True)
     time.sleep(10)
     early = len(lost)
@@ -63,8 +65,8 @@ def check(net):
     producer = Producer(net, twin)
     time.sleep(8)
     assert not client.ended and not producer.peer.ended and len(client.table) == len(KEYS)
-    complaints = [f"the routes of {early} of 20 living PEs were withdrawn as the topology went stale"] * bool(early)
-    return complaints + [f"the routes of {len(lost)} of 20 living PEs were withdrawn as it was refreshed"] * bool(lost)
+    complaints = [f"the routes of {early} of 20 living PEs were withdrawn or lost as the topology went stale"] * bool(early)
+    return complaints + [f"the routes of {len(lost)} of 20 living PEs were withdrawn or lost as it was refreshed"] * bool(lost)
 
 
 main(check, 150)

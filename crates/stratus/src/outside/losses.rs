@@ -131,6 +131,7 @@ mod tests {
             let route = Route {
                 source: address(producer),
                 originator: address(producer),
+                is_stale: false,
                 record: Some(Record {
                     node: node(1),
                     scope: 1,

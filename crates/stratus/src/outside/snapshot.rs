@@ -33,31 +33,35 @@ pub(super) struct Route {
     pub(super) source: IpAddr,
     /// The router that has exported it, which may be behind a reflector.
     pub(super) originator: IpAddr,
+    /// It has LLGR_STALE, so it may describe an IGP of hours ago. No finished read has such a route.
+    pub(super) is_stale: bool,
     pub(super) record: Option<Record>,
 }
 
 impl Route {
-    /// None for a long-lived stale route, which may describe an IGP of hours ago.
     fn of(key: &[u8], decided: &Decided) -> Option<Route> {
         let path = decided.decision().best()?;
         planted::spring(Site::Topology, path.attrs);
         let attrs = AttrView::new(path.attrs).ok()?;
-        let parsed = (Attributes::parse(path.attrs).ok()).filter(|it| !it.is_stale())?;
+        let parsed = Attributes::parse(path.attrs).ok()?;
         Some(Route {
             source: path.source,
             originator: parsed.originator_id.map_or(path.source, IpAddr::from),
+            is_stale: parsed.is_stale(),
             record: Record::read(key, attrs.link_state()),
         })
     }
 
     fn may_take_paths_away(&self) -> bool {
-        self.record.as_ref().is_none_or(Record::forbids_transit)
+        self.is_stale || self.record.as_ref().is_none_or(Record::forbids_transit)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Snapshot {
     pub(super) routes: BTreeMap<Box<[u8]>, Route>,
+    /// How many more have been left out as long-lived stale.
+    pub(super) stale_routes: usize,
     key_bytes: usize,
     is_flushing: bool,
     /// Some changes wait for the next read.
@@ -152,6 +156,7 @@ pub(super) async fn read(log: Log<'_>, most_bytes: usize) -> Result<Snapshot, Un
         snapshot.replay(log, None).await
     };
     complete.await.map_err(Unread::Later)?;
+    snapshot.stale_routes = snapshot.routes.extract_if(.., |_, it| it.is_stale).count();
     Ok(snapshot)
 }
 
@@ -236,6 +241,7 @@ mod tests {
         Some(Route {
             source: [10, 0, 0, 1].into(),
             originator: [10, 0, 0, 1].into(),
+            is_stale: false,
             record,
         })
     }

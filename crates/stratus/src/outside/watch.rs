@@ -86,6 +86,39 @@ impl Watch {
     }
 }
 
+/// A reflector whose producer has returned replaces its long-lived stale routes one by one, and sends no End-of-RIB.
+#[derive(Default)]
+pub(super) struct RefreshWatch {
+    /// The routes of the costs in force.
+    adopted_routes: usize,
+    /// The most stale routes since then, and the fewest since those. So a flapping route is no progress.
+    most_stale: usize,
+    fewest_stale: usize,
+    progressed_at: Option<Instant>,
+}
+
+impl RefreshWatch {
+    pub(super) fn after_adopting(routes: usize, stale: usize) -> RefreshWatch {
+        RefreshWatch {
+            adopted_routes: routes,
+            most_stale: stale,
+            fewest_stale: stale,
+            progressed_at: None,
+        }
+    }
+
+    /// Whether a read lacks routes that are about to be refreshed.
+    pub(super) fn is_unfinished(&mut self, routes: usize, stale: usize, now: Instant) -> bool {
+        if stale > self.most_stale {
+            *self = RefreshWatch::after_adopting(self.adopted_routes, stale);
+        } else if stale < self.fewest_stale {
+            (self.fewest_stale, self.progressed_at) = (stale, Some(now));
+        }
+        let goes_on = (self.progressed_at).is_some_and(|it| now - it < QUIET_WITHOUT_END);
+        goes_on && stale > 0 && routes < self.adopted_routes
+    }
+}
+
 /// New import rules reach one shard after another, and may admit or refuse a whole feed.
 #[derive(Default)]
 pub(super) struct ImportWatch {
@@ -121,6 +154,20 @@ fn rules(config: &Config) -> impl PartialEq {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bug_1920_a_refresh_is_awaited_but_no_death_or_flap_beside_stale_copies() {
+        let waits = |stale_at: &[(usize, u64)]| {
+            let (mut watch, start) = (RefreshWatch::after_adopting(80, 0), Instant::now());
+            Vec::from_iter(stale_at.iter().map(|&(stale, at_s)| {
+                watch.is_unfinished(80 - stale, stale, start + Duration::from_secs(at_s))
+            }))
+        };
+        let refresh = [(80, 0), (50, 60), (9, 69), (9, 78), (0, 78)];
+        assert_eq!(waits(&refresh), [false, true, true, true, false]);
+        let flaps = [(3, 0), (5, 1), (3, 2), (5, 7), (3, 12)];
+        assert_eq!(waits(&flaps), [false, false, true, true, false]);
+    }
 
     /// After how many looks a producer is trusted, if its routes change during so many.
     fn trusted_after(is_whole: bool, changing: u32) -> u32 {
