@@ -29,3 +29,13 @@ Three nodes and the peers share four cores of a busy machine. The two programs t
 | the nodes' processor time | 4.5, 4.3, 4.2 s | 5.3, 5.1, 6.0 s |
 
 With 19,000 hosts at once, neither program had served all after a minute on those four cores, in three runs each.
+
+## With bad disks
+
+A tester timed the slowest of eight first routes on three nodes, with hold times of 3 s (`first_route_beside_bad_disks.py`). No session ended, and no client saw a gap.
+
+| sound disks | one full | two full | two full, and a node dies | one node dead | a node dies at once |
+| --- | --- | --- | --- | --- | --- |
+| 0.06 s | 0.13 s | 1.01 s | 1.62 s | 0.05 s | 0.93 s |
+
+A new owner begins the wait again. I8 protects only an acknowledged route. So a client sees a gap if another source withdraws during the wait, which without the wait took a few milliseconds.

@@ -16,4 +16,5 @@ The client drops its routes until it returns, as it does for longer behind a sin
 
 **The test.** `a_peer_with_llgr_and_no_n_bit_keeps_its_routes_at_hold_expiry_and_is_sent_nothing`, and the case `bird_source_returns_after_the_wait`.
 
-**The cost.** A dead peer with LLGR and no N bit keeps its routes at their preference for its Restart Time after the hold time, as one with the N bit does. BFD ends them sooner.
+**The cost.** A dead peer with LLGR and no N bit keeps its routes at their preference for its Restart Time after the hold time, as one with the N bit does, and then as a last resort for the stale time.
+BFD ends them only if the peer sets the C bit, which BIRD does not, or with `bfd.graceful = false`.
