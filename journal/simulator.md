@@ -144,7 +144,7 @@ beside all other features, so lower seeds run as before. Such a run takes about 
 - **A restarting peer must end its memberships at once.** Ours first held that End-of-RIB back too, and rightly got no VPN routes.
 
 The first 600 runs found bugs [1970](bugs/bug-1970-nodes-forget-an-outage-in-turn.md), [1971](bugs/bug-1971-takeover-hides-an-outage.md),
-[1972](bugs/bug-1972-late-client-shares-an-earlier-wait.md) and [1973](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md). Seeds leave `hiccups` out of outages until 1970 is fixed. They can still meet 1972, as one did.
+[1972](bugs/bug-1972-late-client-shares-an-earlier-wait.md) and [1973](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md).
 
 Two or three of these patches were planted together, and their failures told apart by the promise:
 

@@ -64,6 +64,8 @@ pub(crate) struct Outage {
     pub(crate) idle: BTreeMap<IpAddr, Duration>,
     /// The sources whose tables this node's answer to the running restart covers.
     pub(crate) whole: BTreeSet<IpAddr>,
+    /// A node has kept it while out of service, so it may have changed or ended meanwhile.
+    pub(crate) is_unconfirmed: bool,
 }
 
 /// What a node tells another of the missing sources, when either enters service (I16).
@@ -76,6 +78,8 @@ pub(crate) struct Missing {
     /// The number of the restart, and for how long it has waited.
     pub(crate) waited: Option<(u32, Duration)>,
     pub(crate) outages: Vec<Outage>,
+    /// The node has missed no outage, so its list replaces the unconfirmed ones.
+    pub(crate) has_all_outages: bool,
 }
 
 impl Outage {
@@ -90,6 +94,7 @@ impl Outage {
             returned: _,
             idle: _,
             whole: _,
+            is_unconfirmed: _,
         } = self;
         handover::Outage {
             peers: peers.iter().map(IpAddr::to_string).collect(),

@@ -26,8 +26,7 @@ const LONGEST_HOLD: Duration = seconds(23);
 const SENDING_TIME: Duration = seconds(5);
 
 /// Each with the fewest nodes that survive it. A clock that leaps would rightly shorten a wait.
-/// [`Script::hiccups`] belongs here too, once bug 1970 is fixed.
-const NODE_FAULTS: [(Fault, usize); 9] = [
+const NODE_FAULTS: [(Fault, usize); 10] = [
     (Script::death, 3),
     (Script::death, 3),
     (Script::pause, 3),
@@ -35,6 +34,7 @@ const NODE_FAULTS: [(Fault, usize); 9] = [
     (Script::lost_carrier, 3),
     (Script::cut_link, 3),
     (Script::death_while_catching_up, 3),
+    (Script::hiccups, 3),
     (Script::two_deaths, 5),
     (Script::reset_links, 1),
 ];

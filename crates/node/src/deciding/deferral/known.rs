@@ -27,6 +27,8 @@ pub(crate) struct KnownPeers {
     /// The list with which this node entered the generation, and the others', until no restart is running.
     pub(super) own_list: Option<BTreeSet<IpAddr>>,
     other_lists: BTreeMap<NodeId, BTreeSet<IpAddr>>,
+    /// The sources that have come since those lists were made, which say nothing of them.
+    newer: BTreeSet<IpAddr>,
 }
 
 impl KnownPeers {
@@ -52,6 +54,7 @@ impl KnownPeers {
     pub(crate) fn handle_new_source(&mut self, peer: IpAddr, asker: NodeId) {
         let is_new = self.all.insert(peer);
         self.has_changed |= is_new;
+        self.newer.insert(peer);
         if is_new || self.absent.contains_key(&peer) {
             self.absent.insert(peer, 0);
         }
@@ -89,6 +92,7 @@ impl KnownPeers {
         let is_outvoted = |peer: &IpAddr, _: &mut u32| {
             let lists = self.other_lists.values().chain(&self.own_list);
             2 * lists.filter(|it| !it.contains(peer)).count() > view.map.nodes.len()
+                && !self.newer.contains(peer)
         };
         for (peer, _) in self.absent.extract_if(.., is_outvoted) {
             self.has_changed |= self.all.remove(&peer);
@@ -100,7 +104,7 @@ impl KnownPeers {
         // A node that knows nobody may have come with an empty disk.
         self.own_list = Some(self.all.clone()).filter(|it| !it.is_empty());
         self.other_lists.clear();
-        (self.unsaved, self.answers) = Default::default();
+        (self.unsaved, self.answers, self.newer) = Default::default();
         self.has_served |= !self.all.is_empty();
     }
 
@@ -115,7 +119,7 @@ impl KnownPeers {
 
     /// Call it at each tick at which a peer's absence says something about that peer.
     pub(super) fn forget_absent(&mut self, is_cut_off: impl Fn(IpAddr) -> bool) {
-        (self.own_list, self.other_lists) = Default::default();
+        (self.own_list, self.other_lists, self.newer) = Default::default();
         self.has_served = true;
         let is_due = |&peer: &IpAddr, ticks: &mut u32| {
             *ticks += 1;

@@ -75,6 +75,7 @@ impl Deferral {
     pub(super) fn missing(&self, view: &View, now: Instant) -> Option<Missing> {
         let mut missing = Missing {
             outages: self.outages.all.clone(),
+            has_all_outages: self.outages.is_complete(),
             ..Missing::default()
         };
         if view.is_restarting() {
@@ -84,8 +85,7 @@ impl Deferral {
             missing.own_list = self.known.own_list.clone();
             missing.waited = (self.waited(view, now)).map(|it| (view.map.restart.number, it));
         }
-        let has_news = view.is_restarting() || !missing.outages.is_empty();
-        (has_news && view.tenure().is_some()).then_some(missing)
+        view.tenure().is_some().then_some(missing)
     }
 
     pub(super) fn handle_missing(
@@ -102,7 +102,7 @@ impl Deferral {
         {
             self.timer = Some((number, waited, now));
         }
-        self.outages.merge(missing.outages);
+        (self.outages).merge(missing.outages, missing.has_all_outages);
     }
 
     pub(crate) fn portable_outages(&self) -> Vec<handover::Outage> {
@@ -140,7 +140,7 @@ impl Deferral {
             wait.stage = Stage::Receiving;
         }
         if view.tenure() != old.tenure() {
-            self.outages.clear();
+            self.outages.handle_new_tenure();
         }
         // To its peers, a slot that has lost all its copies has fallen silent.
         let is_lost = |&it: &SlotId| view.slot(it).born != old.slot(it).born;
@@ -213,7 +213,7 @@ impl Deferral {
         match &ended {
             Some(_) if restart.is_running() && !restart.is_partial => {}
             Some(it) if it.is_partial => sources.release(&mut self.outages),
-            Some(_) => self.outages.release(|_| |_| false),
+            Some(_) => self.outages.release(|_| BTreeSet::new()),
             None => {}
         }
         if restart.is_running() {

@@ -18,6 +18,8 @@ use crate::view::View;
 /// The oldest outage is forgotten beyond these (I9).
 const MOST_OUTAGES: usize = 1 << 10;
 const MOST_PEERS: usize = 1 << 18;
+/// By then a node that has entered service has been told all that any other knows.
+const TELLING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Outages {
@@ -26,10 +28,12 @@ pub(crate) struct Outages {
     /// The peers of those that matter, when the sessions were last told.
     pub(super) cut_off: BTreeSet<IpAddr>,
     /// Those of them whose End-of-RIB waits no longer.
-    excused: BTreeSet<IpAddr>,
+    pub(super) excused: BTreeSet<IpAddr>,
     /// The sources whose whole tables this node's first vote in the partial restart covers.
     pub(super) voted_on: BTreeSet<IpAddr>,
     has_changed: bool,
+    /// For how long this node has been in service, or at least `TELLING_TIME` once it has all outages.
+    served: Duration,
     /// That of any peer, and the version of the configuration that it is from.
     longest_hold_time: Option<(Duration, u64)>,
 }
@@ -41,6 +45,7 @@ impl Outage {
         self.former_sources.extend(other.former_sources);
         self.kept_for = self.kept_for.max(other.kept_for);
         self.age = self.age.min(other.age);
+        self.is_unconfirmed &= other.is_unconfirmed;
         self.returned.extend(other.returned);
         (other.idle.into_iter()).for_each(|(source, idle)| self.note_life(source, idle));
         self
@@ -91,7 +96,7 @@ impl Outages {
         outage.peers.insert(peer);
         outage.sources.extend(had_routes.then_some(peer));
         outage.kept_for = outage.kept_for.max(Duration::from_secs(kept_s.into()));
-        outage.age = Duration::ZERO;
+        (outage.age, outage.is_unconfirmed) = (Duration::ZERO, false);
         self.all.push(outage);
         let size = |it: &Outage| it.peers.len() + it.former_sources.len();
         if self.all.len() > MOST_OUTAGES || self.all.iter().map(size).sum::<usize>() > MOST_PEERS {
@@ -111,8 +116,20 @@ impl Outages {
         }
     }
 
-    /// Adds those that another node knows.
-    pub(super) fn merge(&mut self, others: Vec<Outage>) {
+    pub(super) fn is_complete(&self) -> bool {
+        self.served >= TELLING_TIME
+    }
+
+    /// Adds those that another node knows. Unconfirmed ones count only until some list is complete,
+    /// as their waiting times could end a later wait early.
+    pub(super) fn merge(&mut self, mut others: Vec<Outage>, are_complete: bool) {
+        if are_complete || self.is_complete() {
+            let had = self.all.len();
+            self.all.retain(|it| !it.is_unconfirmed);
+            others.retain(|it| !it.is_unconfirmed);
+            self.has_changed |= self.all.len() < had;
+            self.served = TELLING_TIME;
+        }
         for other in others {
             let same = self
                 .all
@@ -129,9 +146,16 @@ impl Outages {
     }
 
     /// A node that is out of service misses the returns, and is told again by the others.
+    /// But those may leave service before they have told it.
+    pub(super) fn handle_new_tenure(&mut self) {
+        (self.all.iter_mut()).for_each(|it| it.is_unconfirmed = true);
+        self.has_changed |= !self.all.is_empty();
+        (self.excused, self.voted_on, self.served) = Default::default();
+    }
+
     pub(super) fn clear(&mut self) {
-        self.has_changed |= !std::mem::take(&mut self.all).is_empty();
-        (self.excused, self.voted_on) = Default::default();
+        self.handle_new_tenure();
+        self.all.clear();
     }
 
     /// Those from which some peer has returned.
@@ -155,13 +179,16 @@ impl Outages {
         }
     }
 
-    /// A restart has ended. For the sources that are still missing, `rule` says whether a peer that has waited so long waits on.
-    pub(super) fn release<F: Fn(Duration) -> bool>(&mut self, rule: impl Fn(&Outage) -> F) {
+    /// A restart has ended. For the sources that are still missing, `rule` names the returned peers that stay in the outage.
+    pub(super) fn release(&mut self, rule: impl Fn(&Outage) -> BTreeSet<IpAddr>) {
         self.all.retain_mut(|it| {
             let awaited = it.sources.clone();
             it.sources = &awaited - &std::mem::take(&mut it.whole);
-            let waits_on = rule(it);
-            for (peer, _) in it.returned.extract_if(.., |_, waited| !waits_on(*waited)) {
+            let staying = rule(it);
+            for (peer, _) in it
+                .returned
+                .extract_if(.., |peer, _| !staying.contains(peer))
+            {
                 it.peers.remove(&peer);
                 it.sources.remove(&peer);
             }
@@ -190,8 +217,13 @@ impl Outages {
         let had = self.all.len();
         // Until then another peer of the same outage may time out. A hold timer can stand still for a while.
         let last_loss = self.longest_hold_time(view) * 5 / 2;
+        if view.tenure().is_some() {
+            self.served += TICK;
+        }
+        let is_complete = self.is_complete();
         self.all.retain_mut(|it| {
             it.age += TICK;
+            it.is_unconfirmed &= !is_complete;
             (it.returned.values_mut().chain(it.idle.values_mut())).for_each(|time| *time += TICK);
             let is_awaited = it.matters() && !it.returned.is_empty();
             !longest.is_zero() && (is_awaited || it.age < last_loss.max(it.kept_for + longest))

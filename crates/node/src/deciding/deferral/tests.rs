@@ -372,7 +372,7 @@ impl Node {
             (self.deferral.slots.values_mut()).for_each(|it| it.restart = number);
             self.is_restarting_after(1);
         }
-        self.deferral.outages.merge(vec![Outage::default()]);
+        self.deferral.outages.merge(vec![Outage::default()], false);
         self.deferral
             .outages
             .poll_cut_off()
@@ -440,6 +440,44 @@ fn a_new_source_is_confirmed_only_once_it_is_on_disk() {
     assert_eq!(known.take_answers(), [(PEER, asker)]);
     known.handle_new_source(PEER, asker);
     assert_eq!(known.take_answers(), [(PEER, asker)]);
+}
+
+/// Bug 1921.
+#[test]
+fn lists_from_before_a_restart_outvote_no_source_that_has_come_since() {
+    let mut node = Node::new().restarted();
+    (node.deferral.known).handle_new_source(CLIENT, node.view.me);
+    let list = (NodeId::of("b"), BTreeSet::new());
+    (node.deferral.known).merge(Vec::new(), Some(list), &node.view);
+    assert!(node.deferral.known.all.contains(&CLIENT));
+}
+
+/// Bug 1970.
+#[test]
+fn an_outage_is_kept_out_of_service_until_a_node_that_has_missed_none_tells_its_own() {
+    for has_all_outages in [false, true] {
+        let mut node = Node::after_outage_of(&[PEER, CLIENT]);
+        node.deferral.outages.handle_new_tenure();
+        let missing = Missing {
+            has_all_outages,
+            ..Missing::default()
+        };
+        (node.deferral).handle_missing(NodeId::of("b"), missing, &node.view, node.now);
+        assert_eq!(node.withholds_after(0, CLIENT), !has_all_outages);
+    }
+}
+
+/// Bug 1970.
+#[test]
+fn an_unconfirmed_waiting_time_ends_no_wait_at_a_node_that_has_missed_nothing() {
+    let [mut away, mut node] = [(); 2].map(|()| Node::after_outage_of(&[PEER, CLIENT]));
+    away.connect(CLIENT, None);
+    assert!(away.withholds_after(23, CLIENT) && node.withholds_after(23, CLIENT));
+    away.deferral.outages.handle_new_tenure();
+    let missing = away.deferral.missing(&away.view, away.now).unwrap();
+    (node.deferral).handle_missing(NodeId::of("b"), missing, &node.view, node.now);
+    node.connect(CLIENT, None);
+    assert!(node.withholds_after(20, CLIENT));
 }
 
 /// Bug 1346.

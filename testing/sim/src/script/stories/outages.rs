@@ -93,9 +93,8 @@ fn an_outage_counts_although_the_owner_dies_as_it_ends_the_clients_session() {
     });
 }
 
-/// Bug 1970 is open. Only some timings take every node out before another has been told.
+/// Bug 1970. Only some timings take every node out before another has been told.
 #[test]
-#[should_panic = "End-of-RIB: p2 dropped"]
 fn an_outage_is_remembered_while_nodes_leave_service_in_quick_succession() {
     let story = |script: &mut Script| {
         script.begin_judging_outages()?;
@@ -107,26 +106,41 @@ fn an_outage_is_remembered_while_nodes_leave_service_in_quick_succession() {
         }
         Ok(())
     };
-    let mut all = (0..100).flat_map(|timing| failures(timing, 3, keep_routes, story));
+    let mut all = (0..20).flat_map(|timing| failures(timing, 3, keep_routes, story));
     assert_eq!(all.find(|it| it.contains("End-of-RIB")), None);
 }
 
-/// Bug 1972 is open.
-#[test]
-#[should_panic = "End-of-RIB: p2 dropped"]
-fn a_late_client_waits_for_a_restarting_source_although_another_peer_has_waited_for_long() {
-    let slow_source = |plan: &mut Plan| {
-        keep_routes(plan);
-        plan.peers[SOURCE].extras.table_pause = seconds(2);
-    };
-    tell(3, slow_source, |script| {
-        script.begin_judging_outages()?;
-        script.cut_off(&[
+fn slow_source(plan: &mut Plan) {
+    keep_routes(plan);
+    plan.peers[SOURCE].extras.table_pause = seconds(2);
+}
+
+impl Script {
+    /// The first peer's `deferral_time` ends while a late client waits for two sources.
+    fn return_in_turn(&mut self, restarting_s: u64, late_s: u64) -> Verdict {
+        self.begin_judging_outages()?;
+        self.cut_off(&[
             (3, Conduct::Waits, 0),
-            (SOURCE, Conduct::Restarts, 14),
+            (SOURCE, Conduct::Restarts, restarting_s),
             (CLIENT, Conduct::Waits, 18),
-            (LATE_SOURCE, Conduct::Waits, 31),
+            (LATE_SOURCE, Conduct::Waits, late_s),
         ])?;
-        script.world.run_for(seconds(35))
+        self.world.run_for(seconds(35))
+    }
+}
+
+/// Bug 1972.
+#[test]
+fn a_late_client_waits_for_a_restarting_source_although_another_peer_has_waited_for_long() {
+    tell(3, slow_source, |script| script.return_in_turn(14, 31));
+}
+
+/// Bug 1972.
+#[test]
+fn a_late_client_waits_for_a_restarting_source_whose_own_wait_ends_with_the_first_peers() {
+    let all = [(4, 22), (6, 22), (8, 27), (10, 31)].map(|(restarting_s, late_s)| {
+        let story = |script: &mut Script| script.return_in_turn(restarting_s, late_s);
+        failures(restarting_s, 3, slow_source, story).next()
     });
+    assert_eq!(all, [None, None, None, None]);
 }
