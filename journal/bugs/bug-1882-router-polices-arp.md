@@ -7,7 +7,7 @@ With no answers, a frozen peer's session lasted 20 s instead of 9, and a new cli
 
 **The cause.** Eight unanswered requests in 0.4 s meant that the data path was down, and each node asked up to 20 times a second.
 
-**The fix.** Once a gateway has missed a request, evidence that it forwards counts as an answer, and it is asked once a second. When the evidence stops, the quick requests resume, so a dead gateway is found in the same 0.5 s.
+**The fix.** Once a gateway has missed a request, evidence that it forwards keeps it alive, and it is asked once a second. At first evidence counted as an answer, which caused [bug 1950](bug-1950-old-router-keeps-the-gateway.md). When the evidence stops, the quick requests resume, so a dead gateway is found in the same 0.5 s.
 
 | evidence | how |
 | --- | --- |
@@ -25,6 +25,8 @@ With no answers, a frozen peer's session lasted 20 s instead of 9, and a new cli
 
 Sessions at first reported ACKs at every tick. That shifted the simulator's timing, and one run of `ingress_does_not_keep_returning_to_a_deaf_port_…` then accused both working nodes in the same instant and lost sessions.
 That looks like the open part of [bug 196](bug-196-all-nodes-accused-at-once.md). They now report only after a missed request, which restores the timing and does not fix that fault.
+A tester told that story with 27 timings, each with one thread and with several, both with reports at every tick and without. Both lost a session in the same 2 of 54 runs, at the same instant,
+and no evidence of forwarding was ever counted. So this fix is not the cause. Those losses were not traced.
 
 **The test.** `router_polices_arp.py`, and `bug_1882_a_gateway_that_forwards_is_alive_and_asked_once_a_second`.
 

@@ -9,6 +9,7 @@ use bgp::ByFamily;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
+use smallvec::SmallVec;
 
 use super::{
     cache::{Name, Takers, Verdict},
@@ -20,6 +21,7 @@ use super::{
 use crate::{
     Position, Span,
     limits::{BUDGET_PER_ROUTE, IDLE_TRIMS, LOADED_ROUTES},
+    loc_rib::Deferral,
 };
 
 /// So many peers ask for a step before it is encoded for all.
@@ -60,7 +62,8 @@ struct Asked {
 impl Demand {
     /// Notes that a peer needs a step whose routes last changed at `changed`.
     pub(super) fn is_high(&mut self, name: &Name, changed: LogIndex, peer: IpAddr) -> bool {
-        let suits_many = name.scope == Scope::Past || name.from == LogIndex(0) && name.holes == 0;
+        let suits_many =
+            matches!(name.scope, Scope::Past(_)) || name.from == LogIndex(0) && name.holes == 0;
         if suits_many && self.has_crowd() {
             return true;
         }
@@ -161,25 +164,42 @@ impl Pull<'_> {
         }
     }
 
-    /// Brings the first page of these spans of one view to the present, by a step that serves *every* view. A flood leaves
-    /// each peer behind at an index of its own, and they would otherwise share nothing. Returns where the page ends.
+    /// Brings the first page of these spans of one view to a target or the present, by a step that serves *every* view. A flood
+    /// leaves each peer behind at an index of its own, and they would otherwise share nothing. Returns where the page ends.
     pub(super) fn take_common_page(
         &mut self,
         lane: &mut Lane<'_>,
         past: &Past,
-        spans: &[Span],
+        (spans, scope): (&[Span], Scope),
         work: Work,
     ) -> Option<Position> {
-        let (page, changed) = lane.source.busy_page(spans[0].start, past.view.index)?;
+        let (source, view, target) = (lane.source, past.view, scope.target());
+        (lane.holds.family.is_constrained() && !self.steps.demand.must_wait()).then_some(())?;
+        let (page, mut changed) = source.busy_page(spans[0].start, view.complete_at())?;
+        let is_plain = |index| source.skips(page, index, lane.now.index) == 0;
+        [view.complete_at(), view.index]
+            .into_iter()
+            .all(is_plain)
+            .then_some(())?;
+        // Indexes after the last change share one name.
+        let named = |index: Option<LogIndex>| index.unwrap_or_default().min(changed);
+        let deferral = Deferral {
+            held: named(view.defers_withdrawals().then_some(view.index)),
+            target: named(target),
+        };
+        // Later changes leave a step to a target as it is, but for a move: that withdraws its route by itself.
+        if target.is_some() && !source.has_moves(page, deferral.target) {
+            changed = deferral.target;
+        }
         let mut step = lane.step(
             past,
-            (Scope::Past, Takers::Filtered),
+            (Scope::Past(deferral), Takers::Filtered),
             std::slice::from_ref(&page),
             changed,
         );
-        (step.name.skips == 0).then_some(())?;
+        (step.name.from, step.name.deferred_from) = (LogIndex(u64::MAX), LogIndex(0));
         // What the table has learned from another node since may split a period.
-        (step.name.from, step.name.skips) = (LogIndex(u64::MAX), lane.source.merges());
+        step.name.skips = source.merges();
         let verdict = self.steps.cached(&step).or_else(|| {
             let is_due = self.steps.may_spend(work)
                 && self
@@ -191,10 +211,19 @@ impl Pull<'_> {
         let Verdict::Choose(all) = verdict? else {
             return None;
         };
-        let spans = Vec::from_iter(spans.iter().map_while(|it| it.within(page)));
+        let spans = SmallVec::<[Span; 2]>::from_iter(spans.iter().map_while(|it| it.within(page)));
         let filter = lane.filters.get(lane.now.filter);
-        (self.send_chosen(&all, filter, (&spans, past.view.index))).then_some(())?;
-        lane.holds.advance(spans, lane.now);
+        (self.send_chosen(&all, filter, (&spans, view.complete_at()))).then_some(())?;
+        #[cfg(test)]
+        self.steps
+            .ways_taken
+            .push(match (view.defers_withdrawals(), target) {
+                (false, None) => "common pages",
+                (false, Some(_)) => "common pages to a target",
+                (true, None) => "common pages from a target",
+                (true, Some(_)) => "common pages between targets",
+            });
+        self.arrive(lane, spans, view, scope);
         Some(page.end)
     }
 }
