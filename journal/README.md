@@ -65,6 +65,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
 | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |
 | How does a moved VPN route arrive before its withdrawal? | [withdrawal-order](withdrawal-order.md) |
+| How do PEs keep sharing output through a takeover? | [vpn-takeover](vpn-takeover.md) |
 | Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md) |
 | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md) |

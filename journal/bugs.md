@@ -851,7 +851,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1338 | [discarding the BGP-LS attribute passed the loss guard](bugs/bug-1338-stripped-metrics-pass-the-loss-guard.md) | mended |
 | 1339 | [partial costs replaced kept routes](bugs/bug-1339-partial-costs-replace-kept-routes.md) | mended |
 | 1340 | [a second lost producer got only the rest of the first one's time](bugs/bug-1340-second-lost-feed-gets-no-wait.md) | mended |
-| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | mended with LLGR; otherwise **open** |
+| 1345 | [a BIRD source returns after the wait](bugs/bug-1345-bird-source-returns-after-the-wait.md) | mended with LLGR; otherwise a [limit](checked-limits.md) |
 | 1346 | [idle closes passed for an outage](bugs/bug-1346-idle-closes-pass-for-an-outage.md) | mended |
 | 1347 | [a growing feed held a rebooted router](bugs/bug-1347-growing-feed-holds-a-rebooted-router.md) | mended |
 | 1348 | [a second client with Restart State does not wait](bugs/bug-1348-second-young-client-does-not-wait.md) | mended |
@@ -1026,10 +1026,15 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1890 | [two clusters on one machine could each take 75% of its memory](bugs/bug-1890-shadow-outgrows-the-machine.md) | mended |
 | 1891 | [under systemd `doctor` skipped the check of forwarding](bugs/bug-1891-doctor-is-blind-under-the-unit.md) | mended |
 | 1892 | [a change was applied after a partial preview](bugs/bug-1892-change-after-a-partial-preview.md) | mended |
+| 1900 | [beside first tables, a flood outran export again](bugs/bug-1900-flood-passes-beside-first-tables.md) | mended |
+| 1901 | [heavy churn outran export](bugs/bug-1901-heavy-churn-outruns-export.md) | mended |
 | 1910 | [under a new export policy, a slow client is sent a moved route's withdrawal first](bugs/bug-1910-no-order-under-a-new-policy.md) | **open in part** |
-| 1911 | [after a death in a burst, 2,040 PEs take a minute to converge](bugs/bug-1911-death-in-a-vpn-burst.md) | **open** |
+| 1911 | [after a death in a burst, 2,040 PEs take a minute to converge](bugs/bug-1911-death-in-a-vpn-burst.md) | mended |
+| 1912 | [with 10 million VPN paths, a restarted node takes over 30 s to settle](bugs/bug-1912-large-vpn-node-settles-late.md) | **open** |
 | 1916 | [a quarantined path held all of a slow client's VPN withdrawals back](bugs/bug-1916-quarantined-path-at-the-target.md) | mended |
 | 1917 | [ranges that deferred withdrawals passed a peer's limit](bugs/bug-1917-waiting-ranges-pass-the-limit.md) | mended |
+| 1920 | [refreshing a stale topology moved traffic off living PEs](bugs/bug-1920-refresh-demotes-living-pes.md) | mended |
+| 1921 | [the lists from before a restart outvoted a new source](bugs/bug-1921-old-lists-outvote-a-new-source.md) | mended |
 | 1930 | [one flapping peer failed a drain](bugs/bug-1930-flapping-peer-fails-a-drain.md) | mended |
 | 1931 | [the death of the only IPv6 peer barred departures](bugs/bug-1931-sole-peer-bars-departures.md) | mended |
 | 1932 | [a clone on the peers' segment ended the real cluster](bugs/bug-1932-clone-ends-the-cluster.md) | mended |
@@ -1037,10 +1042,14 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1940, 1941, 1944 | [the guard against other authors refused innocent changes](bugs/bug-1940-file-that-has-seen-all-is-refused.md) | mended |
 | 1942 | [a long preview held up `peer disable`](bugs/bug-1942-preview-holds-up-urgent-commands.md) | mended |
 | 1943 | [`import` succeeded with three translations that change routes](bugs/bug-1943-inexact-translations-succeed.md) | mended |
+| 1950 | [nodes kept sending to a router that had given the gateway's address away](bugs/bug-1950-old-router-keeps-the-gateway.md) | mended |
+| 1951 | [after going back, a flowspec rule with spare bits could not be withdrawn](bugs/bug-1951-going-back-strands-a-rule.md) | mended |
+| 1952 | [an imported file refused label stacks that the old reflector accepted](bugs/bug-1952-import-refuses-label-stacks.md) | mended |
+| 1953 | [`ambiguous_labels` made VPN routes that were not ambiguous unreadable](bugs/bug-1953-label-key-overrules-the-rd.md) | mended |
 | 1960 | [in the lab, a run's time limit hid a broken promise](bugs/bug-1960-time-limit-hides-a-broken-promise.md) | mended |
-| 1970 | [nodes that leave service in quick succession forget an outage](bugs/bug-1970-nodes-forget-an-outage-in-turn.md) | **open** |
+| 1970 | [nodes that leave service in quick succession forget an outage](bugs/bug-1970-nodes-forget-an-outage-in-turn.md) | mended |
 | 1971 | [a session that ended in a takeover was part of no outage](bugs/bug-1971-takeover-hides-an-outage.md) | mended |
-| 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | **open** |
+| 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | mended |
 | 1973 | [a BFD packet that an ingress node had kept ended the peer's next session](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

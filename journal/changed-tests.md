@@ -417,28 +417,32 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | Six tests of `select/tests/homes.rs` | Deleted with the index of siblings, whose positions they asserted. `export/tests/moves.rs` and the cases of bugs 913, 1360 to 1362, 1410, 1511 and 1690 test what peers see. | Accepted, with a loss. Those positions ordered MACs in every kind of step, and `moves.rs` avoided policies and first tables, which let bug 1910 in. |
 | Export's search | Its oracle also accepts the states that [deferred withdrawals](withdrawal-order.md) send on purpose, and the search must reach one. It applies the log before each pull while it waits for a filter. | Weaker by design, and accepted: the product names the excused indexes, and another test bounds their age. Applying the log is as strict. |
 | Export's search, again | The oracle also accepts the indexes of a view that takes new rules or a new filter while it defers withdrawals. `no_policy_is_applied_to_a_route_that_was_gone_before_it` tests what that excuses. | None |
+| Export's search, a third time | It must also reach common pages to and from a target. | None |
 | `export/tests/moves.rs` | This new search now has ADD-PATH, proofs, and refreshes and memberships at any time. One prefix of 60, which policies reject, does not count for gaps. | None |
-| The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared helpers | None |
-| `a_marker_waits_a_second_for_stragglers_…` | Renamed `only_bulk_work_waits_…`. Its rows hold for bulk work, and churn must pass at once (bug 1781). | None |
+| The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared helpers | Those of `loc_rib` are accepted. The others have none. |
+| `a_marker_waits_a_second_for_stragglers_…` | Renamed `only_bulk_work_waits_…`. Its rows hold for bulk work, and churn must pass at once (bug 1781). | **Weaker** at first, as nothing bounded churn (bug 1901). Accepted now that heavy churn is bulk work, with its own test and case. |
+| `bulk_work_does_not_wait_for_the_few_backlogs_…` | This new test asserted bug 1900, and went with its mechanism. | None |
+| `session/tests.rs`, `window_tests.rs`, `flood_outruns_export.py` | A signature, and three more forms of the case | None |
 | `FAMILY=vpn routes_keep_moving.py` | This new row was listed as mended, failed once with 100 gaps, and is open under bug 913. | Honest. A fault of export in VPNv4 could hide there, and `moves.rs` covers that. |
 
 ### Graceful restart and the IGP
 
 | test | change | second reader |
 | --- | --- | --- |
-| `bird_source_returns_after_the_wait.py` | Replaced, as its plain BIRD source cannot pass beside the case of bug 1513. The source has LLGR, and is out of reach for the 60 s of its former error wait. `RANGE=1` must pass too. | Read: the clients, the outage and the verdict are the same. But nothing now shows what a plain source's clients lose. |
+| `bird_source_returns_after_the_wait.py` | Replaced, as its plain BIRD source cannot pass beside the case of bug 1513. The source has LLGR, and is out of reach for the 60 s of its former error wait. `RANGE=1` must pass too. | Sound for the new rule, but **not as strict**: it no longer covers a listed plain BIRD, which has lost its protection. |
 | `shut_down_source_keeps_its_routes.py` | It allows 30 s, not 45, so the row with 100 s is gone. | Read: stricter |
-| `a_source_is_awaited_while_it_takes_connections_…`, `bug_1114_a_stale_copy_does_not_bring_back_…` | Deleted with their mechanisms. `after_an_outage_in_part_only_a_source_that_is_back_…` and `stale_topology_keeps_a_dead_pe.py` remain. | None |
-| `we_send_a_hard_reset_unless_the_peer_only_seems_dead` | Its silent peer has no LLGR. One with LLGR has a new test. | None |
-| `bug_1252_…`, the model of `select/tests/mixed.rs`, `bug_1250_…` | An unreachable next hop ranks last. The assertion on the deleted `may_change_any_route` is gone. | None |
+| `a_source_is_awaited_while_it_takes_connections_…`, `bug_1114_a_stale_copy_does_not_bring_back_…` | Deleted with their mechanisms. `after_an_outage_in_part_only_a_source_that_is_back_…` and `stale_topology_keeps_a_dead_pe.py` remain. | Read: sound |
+| `we_send_a_hard_reset_unless_the_peer_only_seems_dead` | Its silent peer has no LLGR. One with LLGR has a new test. | Read: sound |
+| `bug_1252_…`, the model of `select/tests/mixed.rs`, `bug_1250_…` | An unreachable next hop ranks last. The assertion on the deleted `may_change_any_route` is gone. | Read: sound |
 | `mixed_features_at_random.py`, `collectors_at_random.py` | Their models rank it last too. | Read: as strict |
-| The 20 cases that import `demotion.py`, and `connectors.py` | A withdrawal no longer shows that a living PE counts as dead. So each route has a backup, and moving to it counts as one. `link_that_comes_up_kills_the_root.py` forgets what moved before its starting state. | Read: as strict. The two forms that were open, `ORDER=routers` and `AWAY=1`, have no backup, so they show only that sole paths stay. |
+| The 20 cases that import `demotion.py`, and `connectors.py` | A withdrawal no longer shows that a living PE counts as dead. So each route has a backup, and moving to it counts as one. `link_that_comes_up_kills_the_root.py` forgets what moved before its starting state. | Sound: seven that rest on two waits all failed with those set to 0, and the others were read. The forms that were open, `ORDER=routers` and `AWAY=1`, show only that sole paths stay. |
 | `second_cluster_freezes_half_an_igp.py` | It also counts the routers that are reached. | Read: as strict |
-| The cases of bugs 1162 and 1502 | Unchanged, but they now show only that sole paths stay. | None |
+| The cases of bugs 1162 and 1502 | Left unchanged, they showed only that sole paths stay. | **Weaker,** which hid bug 1920. That reader gave both a backup. In 1502 it may win after 25 s, which users have lost. Nobody else has read that. |
+| The stories of bugs 1970 and 1972 | They must now pass. The first tries 20 timings, not 100, which the old code may pass too, so two unit tests pin its rule. | None |
 | `death_beside_new_routers_sends_the_far_exit.py`, `first_routers_send_the_far_exit.py` | Their change is now refused. The first then keeps the `costs`, and the second forces it. | Read: the same verdicts. No case has a death beside the forced change, which is still open. |
 | `end_of_rib_comes_before_the_roas.py` | It sets the old default of `startup_wait`. | Read: as strict |
-| `roas_hold_other_changes_back.py` | Its last look at the table may wait 5 s, as both End-of-RIBs can precede its last announcement. | Read: that assertion follows the verdict, which is unchanged. |
-| `only_an_announcement_counts_however_the_stream_is_cut` | It reads a count in place of a flag. | None |
+| `roas_hold_other_changes_back.py` | Its last look at the table may wait 5 s, as both End-of-RIBs can precede its last announcement. | Read: the verdict is unchanged. `end_of_rib_comes_before_the_roas.py` shows that the table is whole at End-of-RIB. |
+| `only_an_announcement_counts_however_the_stream_is_cut` | It reads a count in place of a flag. | Read: sound |
 
 ### Families
 
@@ -459,6 +463,7 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Sound: the flag skips no other refusal. `FILTER=router` now passes by a refusal that does not depend on the filter. |
 | `images_form_before_their_port_is_up.py` | It has a new form. Neither form has failed since the fix, but both stay open, as the race is still there. | Read: stricter |
 | The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs`, the helper of `challenge.rs` | New fields, and a constant that has moved | Mechanical |
+| `bug_1882_a_gateway_that_forwards_…` | It expects 13 requests in 10 s, not 11, for the broadcast of bug 1950. | Read: still exact, with the same 499 ms to find a dead gateway |
 
 ### The simulator, the lab and `make test`
 

@@ -19,6 +19,7 @@ An issue became [a limit](../docs/guarantees.md#limits) only if both of these ho
 | [249](bugs/bug-249-put-off-reset-is-lost.md), a lost TCP-MD5 reset | It reached only the dead node. The peer's kernel then answers no signed segment, like a peer that is out of reach. One reflector whose link loses that reset waits for its hold timer too. | An unsigned probe draws a reset, but RFC 2385 has an unsigned one ignored, and its section 4.1 accepts this delay. No UPDATE is lost, so P2 holds. |
 | [309](bugs/bug-309-cease-in-a-takeover.md), a Cease that dies with the ingress node | It was never acknowledged, and the peer's kernel has dropped it. The survivors see the reset of a crashed peer, whose routes RFC 4724 keeps. One reflector behind a lossy link does the same. | P1's unbroken stream: the peer itself ends it, and gives up what was unacknowledged. |
 | [903](bugs/bug-903-returned-prefix-is-missing.md), the withdrawal of a prefix that has returned | The withdrawal was real. FRR and GoBGP sent all of 4,000 such withdrawals to a slow client, and BIRD none. | P4, if the new route could come first. The old position is [withdrawn before anything newer](loc-rib-views.md#a-prefix-that-returns-under-another-origin). The gap can pass 30 s, but only at a client that cannot read its backlog in that time. |
+| [1345](bugs/bug-1345-bird-source-returns-after-the-wait.md), a late source without LLGR or the N bit | In its error wait it sends what one does that was shut down, whose routes P3 wants gone in 30 s. One BIRD loses the routes for longer. | Another reader judged this one, and did not capture those packets. It is a limit only given P3: 4833e38c protected a listed source for 60 s, and broke P3 for that. |
 | [457 to 460](bugs/bug-457-needless-updates.md), needless UPDATEs after a stall | RFC 4271 section 9.2 says only that a route SHOULD NOT be repeated. After a stall BIRD sent 3,671 repeats and 4,000 needless withdrawals, with memory to spare. | P1's duplicates are those of a node's failure, and none fails here. The table ends up right. |
 | [917](bugs/bug-917-spare-bits.md), spare bits in EVPN type 5 | RFC 9136 section 3.1 makes the prefix's field part of the key. FRR and GoBGP keep the route too. | P3's reference is such a reflector. To clear the bits is possible, but lost routes in a hand-over. |
 

@@ -1,6 +1,6 @@
 # Bug 917: the bits after a prefix's length make another route
 
-Fixed for flowspec. EVPN type 5 is open.
+Fixed for flowspec. EVPN type 5 is [a limit](../checked-limits.md).
 
 **Who found it.** A tester of the address families.
 
