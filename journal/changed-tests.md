@@ -419,10 +419,10 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | Export's search, again | The oracle also accepts the indexes of a view that takes new rules or a new filter while it defers withdrawals. `no_policy_is_applied_to_a_route_that_was_gone_before_it` tests what that excuses. | None |
 | Export's search, a third time | It must also reach common pages to and from a target. | None |
 | `export/tests/moves.rs` | This new search now has ADD-PATH, proofs, and refreshes and memberships at any time. One prefix of 60, which policies reject, does not count for gaps. | None |
-| The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared helpers | Those of `loc_rib` are accepted. The others have none. |
+| The Loc-RIB's search, `export/tests/targets.rs`, the tests of `loc_rib` and its copies | Signatures and shared functions | Those of `loc_rib` are accepted. The others have none. |
 | `a_marker_waits_a_second_for_stragglers_…` | Renamed `only_bulk_work_waits_…`. Its rows hold for bulk work, and churn must pass at once (bug 1781). | **Weaker** at first, as nothing bounded churn (bug 1901). Accepted now that heavy churn is bulk work, with its own test and case. |
 | `bulk_work_does_not_wait_for_the_few_backlogs_…` | This new test asserted bug 1900, and went with its mechanism. | None |
-| `session/tests.rs`, `window_tests.rs`, `flood_outruns_export.py` | A signature, and three more forms of the case | None |
+| `session/tests.rs`, `window_tests.rs`, `flood_outruns_export.py` | A signature, and three more forms of the case | Read: the old forms send and assert the same. |
 | `FAMILY=vpn routes_keep_moving.py` | This new row was listed as mended, failed once with 100 gaps, and is open under bug 913. | Honest. A fault of export in VPNv4 could hide there, and `moves.rs` covers that. |
 
 ### Graceful restart and the IGP
@@ -437,7 +437,7 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `mixed_features_at_random.py`, `collectors_at_random.py` | Their models rank it last too. | Read: as strict |
 | The 20 cases that import `demotion.py`, and `connectors.py` | A withdrawal no longer shows that a living PE counts as dead. So each route has a backup, and moving to it counts as one. `link_that_comes_up_kills_the_root.py` forgets what moved before its starting state. | Sound: seven that rest on two waits all failed with those set to 0, and the others were read. The forms that were open, `ORDER=routers` and `AWAY=1`, show only that sole paths stay. |
 | `second_cluster_freezes_half_an_igp.py` | It also counts the routers that are reached. | Read: as strict |
-| The cases of bugs 1162 and 1502 | Left unchanged, they showed only that sole paths stay. | **Weaker,** which hid bug 1920. That reader gave both a backup. In 1502 it may win after 25 s, which users have lost. Nobody else has read that. |
+| The cases of bugs 1162 and 1502 | Left unchanged, they showed only that sole paths stay. | **Weaker,** which hid bug 1920. That reader gave both a backup. In 1502 it may win after 25 s, which users have lost. Another has read both, and accepts them. |
 | The stories of bugs 1970 and 1972 | They must now pass. The first tries 20 timings, not 100, which the old code may pass too, so two unit tests pin its rule. | None |
 | `death_beside_new_routers_sends_the_far_exit.py`, `first_routers_send_the_far_exit.py` | Their change is now refused. The first then keeps the `costs`, and the second forces it. | Read: the same verdicts. No case has a death beside the forced change, which is still open. |
 | `end_of_rib_comes_before_the_roas.py` | It sets the old default of `startup_wait`. | Read: as strict |
@@ -462,7 +462,7 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 | `a_follower_is_told_once_of_each_silence_of_a_node_in_service` | It requires one note of missing events after a kill, where it required none (bug 1456). | Sound: the old assertion was the bug. |
 | `two_clusters.py`, `pinned_gateways_bar_the_hand_over.py`, `hand_over_to_a_dead_data_path.py`, and the rig under `routed` | They pass `--force` on separate machines, except with `FILTER=router` (bug 992). | Sound: the flag skips no other refusal. `FILTER=router` now passes by a refusal that does not depend on the filter. |
 | `images_form_before_their_port_is_up.py` | It has a new form. Neither form has failed since the fix, but both stay open, as the race is still there. | Read: stricter |
-| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs`, the helper of `challenge.rs` | New fields, and a constant that has moved | Mechanical |
+| The cluster tests' fake worker, `garbled.rs`, `silent_peers.rs`, the set-up of `challenge.rs` | New fields, and a constant that has moved | Mechanical |
 | `bug_1882_a_gateway_that_forwards_…` | It expects 13 requests in 10 s, not 11, for the broadcast of bug 1950. | Read: still exact, with the same 499 ms to find a dead gateway |
 
 ### The simulator, the lab and `make test`

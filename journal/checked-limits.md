@@ -46,7 +46,7 @@ These stay [known issues](../README.md#known-issues), but for bug 456.
 | [504](bugs/bug-504-death-sheds-a-stalled-client.md) | One node's death causes the needless UPDATEs, so a peer notices it. The study's remedy was an exception in P1. | Room for stalled clients that is reckoned, steadily, as if a node were already lost. That turns it into bug 457. |
 | [913](bugs/bug-913-moved-route-is-withdrawn-first.md) | Another reader judged this one. Nothing orders two shards with different owners, and no promise is broken. But sharding by prefix is not the only fix. | A withdrawal could wait until all owners have decided what its barrier brought, at the price of waiting for the slowest. |
 | [456](bugs/bug-456-repeats-under-attack.md) | That it no longer shows is no argument for a limit. | Nothing. Three more runs had no repeat, so it is closed, and its case must pass. |
-| [196](bugs/bug-196-all-nodes-accused-at-once.md) | Bug 131's argument covers a third suspect. It does not cover two sound nodes that are accused at once, and the page leaves other losses unexplained. | A trace of those runs. A search by groups of nodes lost the session too. |
+| [196](bugs/bug-196-all-nodes-accused-at-once.md) | Bug 131's argument covers a third suspect. It does not cover two sound nodes that are accused at once, and other losses are unexplained, such as 2 of 54 runs under [bug 1882](bugs/bug-1882-router-polices-arp.md). | A trace of those runs. A search by groups of nodes lost the session too. |
 | [200](bugs/bug-200-rack-without-one-ip-version.md) | The lone peer is bug 131's. But a rack that is never tried beside one other, and the 2.5 s, are choices. | The map must show a rack's state in each IP version. |
 | [770](bugs/bug-770-ingress-leaves-a-healthy-node.md) | The argument holds for slow clients, but that cause is a guess. | A trace on separate machines. |
 | [286](bugs/bug-286-healthy-node-blamed.md) | To try the sides in turn does tell them apart, and its third form passed every case. | That form, with a tester. |
