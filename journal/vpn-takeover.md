@@ -26,7 +26,7 @@ An outside checker, 10 million paths, five nodes on 32 cores, and a death 3 s in
 | and joining the chain | 12.7 s | 5.0 s | 1.2 s | a follower |
 | the same without counters, another seed | 13.9 s | 6.1 s | 1.7 s | a follower |
 
-Joining was not run alone, and nor was the old program without the rule. With it, one node's counters show no step of its own for any PE with a filter.
+Joining was not run alone, and nor was the old program without the rule. With it, one node's counters show next to no time in steps for single filters.
 What is left are PEs without one, which still fall behind while only four or five cores are idle.
 
 A larger name for a step made a test of unicast fail: the cache counts its names, and that test's budget is small. So `Deferral` uses zero for none.
