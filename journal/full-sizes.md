@@ -39,3 +39,18 @@ That median stayed between 802 and 827 ms in two sittings. Whether it follows a 
 Bytes do not depend on the machine's speed so directly, and the seed is fixed. Latencies vary severalfold between like runs, so they are only shown.
 
 The baseline is the printed table itself. A machine that keeps no files can then still record one.
+
+## The first check
+
+`make scale` passed at 40db9618, in 618 s on 32 calm cores (one run, with 37 s stolen). Against a baseline from another machine and an earlier commit, processor time differed by -3 to +7%, and bytes by -9 to +5%.
+
+| part | figures |
+| --- | --- |
+| `kestrel` | load 5.0 s, join 1.8 s, burst 33 ms, wide 25 ms, withdraw 5.5 s, announce 4.7 s |
+| `kestrel-kill` | 47 ms around a death, and 74 around the leader's |
+| signed sites | load 8.9 s, join 17.9 s, trickle 100 ms, burst 807 ms, and 807 around a site's loss |
+| `services` | connect 15.3 s, burst 47 ms, mass withdrawal 214 ms |
+| `data-centre` | connect 6.0 s, churn 156 ms, 355 ms around a death |
+| `many-talkers` | 17.9 s |
+| `rejoin-in-a-crowd` | settled in 12.4 s, with a p99 of 114 ms |
+| `services-slow` | connect 30.8 s |

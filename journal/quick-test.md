@@ -49,6 +49,12 @@ Cores were idle only while the release build had ended and the tests' build had 
 
 What is left is to make a simulated second cheaper, which now costs 0.16 s. Any gain in the nodes' own code shows here too.
 
+## A busy host
+
+In the second cold run, at 40db9618, the host took 67 to 86% of all cores for 50 s. `next-hop`, `bfd` and `blackout` failed in that time: links timed out, and nodes took over 30 s to join. At up to a third stolen, all scenarios passed.
+A host divides a machine's share among all its busy cores, and cannot see that most of them run at idle priority. So the queue now stops its background jobs while over 35% is stolen, and for 15 s more.
+No test is repeated or excused. Whether that carries a scenario through such a spell has not been shown, as we cannot make the host busy.
+
 ## Wrong guesses
 
 - The review guessed 8 to 9 minutes warm. It had timed a seed at 2.9 s, which is 4.3 when all cores are busy, and had not timed the stories.

@@ -1,19 +1,25 @@
 """One queue for checks that share a machine.
 
 A job with real timers declares its cores, and waits until that many are free. A job that only computes declares none:
-it runs at idle priority, on whatever time the others leave."""
+it runs at idle priority, on whatever time the others leave. The host of a virtual machine knows nothing of that
+priority, so while it is busy such background jobs are stopped."""
 
 import os
 import shlex
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+from stolen_time import Host
 
 ROOT = Path(__file__).resolve().parents[2]
 # Each background job has a thread for every core, but only for a part of its time.
 CORES_PER_BACKGROUND_JOB = 4
+POLL_S = 0.05
 
 
 @dataclass(frozen=True)
@@ -61,18 +67,24 @@ class Queue:
         self.all_cores = len(self.free)
         self.running: dict[int, Running] = {}
         self.passed: set[str] = set()
+        self.host = Host()
+        self.is_stopped = False
         logs.mkdir(parents=True, exist_ok=True)
 
     def results(self) -> Iterator[Result]:
         """Runs all jobs, and yields each one's result as it ends."""
-        self.start_what_fits()
-        while self.running:
-            result = self.wait()
-            if result.status == 0:
-                self.passed.add(result.job.name)
-                self.waiting[:0] = result.job.then(result) if result.job.then else []
+        try:
             self.start_what_fits()
-            yield result
+            while self.running:
+                result = self.wait()
+                if result.status == 0:
+                    self.passed.add(result.job.name)
+                    self.waiting[:0] = result.job.then(result) if result.job.then else []
+                self.start_what_fits()
+                yield result
+        finally:
+            # An interrupt from the terminal does not reach their process groups.
+            self.signal_background(signal.SIGKILL)
         for job in self.waiting:
             self.log_of(job).write_text(f"It needs: {', '.join(sorted(set(job.after) - self.passed))}\n")
             yield Result(job, None, self.log_of(job))
@@ -98,17 +110,33 @@ class Queue:
         elif job.pinned:
             words = ["taskset", "--cpu-list", ",".join(map(str, cores)), *words]
         with self.log_of(job).open("wb") as log:
-            process = subprocess.Popen(words, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            group = None if cores else 0
+            process = subprocess.Popen(
+                words, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=group
+            )
         self.waiting.remove(job)
         self.running[process.pid] = Running(job, process, cores, time.monotonic())
 
     def wait(self) -> Result:
-        pid, status, usage = os.wait4(-1, 0)
+        while not (child := os.wait4(-1, os.WNOHANG))[0]:
+            # The first jobs are builds, which share locks with the background and have no timers.
+            has_timers = any(running.job.cores and running.job.after for running in self.running.values())
+            was_stopped, self.is_stopped = self.is_stopped, self.host.is_busy() and has_timers
+            if self.is_stopped or was_stopped:
+                self.signal_background(signal.SIGSTOP if self.is_stopped else signal.SIGCONT)
+            time.sleep(POLL_S)
+        pid, status, usage = child
         ended = self.running.pop(pid)
         ended.process.returncode = os.waitstatus_to_exitcode(status)
         self.free += ended.cores
         seconds = time.monotonic() - ended.began
         return Result(ended.job, ended.process.returncode, self.log_of(ended.job), seconds, usage.ru_utime + usage.ru_stime)
+
+    def signal_background(self, number: signal.Signals) -> None:
+        for pid, running in self.running.items():
+            if not running.job.cores:
+                with suppress(ProcessLookupError):
+                    os.killpg(pid, number)
 
     def log_of(self, job: Job) -> Path:
         return self.logs / ("-".join(job.name.replace("/", " ").split()) + ".log")

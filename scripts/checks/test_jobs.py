@@ -4,6 +4,7 @@ import os
 import tempfile
 import unittest
 from pathlib import Path
+from unittest.mock import patch
 
 from jobs import Job, Queue
 from suite import counts
@@ -33,6 +34,17 @@ class QueueTest(unittest.TestCase):
         self.assertIn("SCHED_IDLE", results["background"].output())
         self.assertNotIn("SCHED_IDLE", results["timed"].output())
         self.assertEqual(results["timed"].output().splitlines()[-1], "1")
+
+    def test_on_a_busy_host_the_background_stands_still_until_the_timed_jobs_have_ended(self):
+        pid = self.folder / "pid"
+        background = Job("background", f"echo $$ >{pid}; until [ -e {self.folder}/done ]; do sleep 0.1; done")
+        build = Job("build", f"until [ -s {pid} ]; do sleep 0.1; done", 1)
+        stopped = f"for _ in $(seq 300); do grep stopped /proc/$(cat {pid})/status && break; sleep 0.1; done"
+        timed = Job("timed", f"{stopped}; touch {self.folder}/done", 1, after=["build"])
+        with patch("jobs.Host.is_busy", return_value=True):
+            results = self.run_jobs(background, build, timed)
+        self.assertIn("stopped", results["timed"].output())
+        self.assertEqual(results["background"].status, 0)
 
     def test_a_job_can_make_further_jobs(self):
         results = self.run_jobs(Job("list", "echo made", then=lambda result: [Job(result.output().strip(), "false")]))
