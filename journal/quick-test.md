@@ -51,9 +51,10 @@ What is left is to make a simulated second cheaper, which now costs 0.16 s. Any 
 
 ## A busy host
 
-In the second cold run, at 40db9618, the host took 67 to 86% of all cores for 50 s. `next-hop`, `bfd` and `blackout` failed in that time: links timed out, and nodes took over 30 s to join. At up to a third stolen, all scenarios passed.
+The second cold run, at 40db9618, took 21.4 minutes, with about a fifth of the processor time stolen. The first had shared the machine. In the second, the host took 67 to 86% of all cores for 50 s. `next-hop`, `bfd` and `blackout` failed in that time: links timed out, and nodes took over 30 s to join. At up to a third stolen, all scenarios passed.
 A host divides a machine's share among all its busy cores, and cannot see that most of them run at idle priority. So the queue now stops its background jobs while over 35% is stolen, and for 15 s more.
 No test is repeated or excused. Whether that carries a scenario through such a spell has not been shown, as we cannot make the host busy.
+It costs time: with a quarter stolen on average, the background stood still for most of the scenarios, and about 40% of the machine idled.
 
 ## Wrong guesses
 

@@ -79,7 +79,8 @@ These are single runs of `flood_outruns_export.py`, several at a time on five co
 With an older table of only 100,000 routes, the joining clients did not make the flood pass. With `TERMS=400` none of the three had ended after 370 s.
 
 The talkers are the same situation as `JOINING`: their input ends after 10 to 20 s, and export needs 20 to 30 s more. No count of sessions tells the two apart, so the exception was removed. [`flood-passes-first-tables.patch`](../experiments/flood-passes-first-tables.patch) keeps it.
-**What is left has not been timed at full size.** The one run of the talkers with the same waits took 56 s, which misses the 40 s that were asked for.
+**What is left misses the 40 s that were asked for.** At 40db9618 the talkers took 46.5, 53.3 and 57.8 s, with 1, 141 and 666 s stolen by the host, and lost no session.
+The rejoin ran once, in the last of those sittings. It settled in 20.3 s, against the 20 that were asked for, with a p99 of 170 ms.
 The waste is that a flood which waits gets 2,000 prefixes a second, while export could take about 17,000. Pacing at export's own rate, with up to 20 s of backlog, should give both. It has not been built.
 
 ## The study's options

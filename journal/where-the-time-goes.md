@@ -267,3 +267,5 @@ Disks took no time that shows, and spreading or repeating slow nodes' work would
 `services` passed on ten new seeds, 67101 to 67110, with 55 to 395 s stolen in each.
 **`kestrel-rolling` failed** on seed 673, with 1,013 s stolen in 167 s: the last node's restart began at 126 s, and the churn ends at 120. A restart took 5 to 15 s.
 The run ended there, so that phase's routes were not checked. It was not repeated, and whether the host alone caused it is not known.
+
+`kestrel-rolling` with seed 673 outlasted its churn on the busy machine at b276fbb6, and passed on a calmer one at 40db9618 (one run each).
