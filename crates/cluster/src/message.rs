@@ -11,16 +11,16 @@ use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
-use crate::health::{LinkFault, LinkQuality, PathEvidence, PeerCensus, PeerPaths};
+use crate::faults::{LinkFault, LinkQuality, PathEvidence, PeerCensus, PeerPaths};
 use crate::links::lane::Lane;
 use crate::links::neighbours::Hello;
 use crate::load::Load;
-use crate::safety::lease::Grant;
-use crate::safety::log::{Packet, Position};
-use crate::safety::record::Record;
-use crate::safety::secrets::Secret;
-use crate::safety::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
+use crate::raft::lease::Grant;
+use crate::raft::log::{Packet, Position};
+use crate::raft::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
 use crate::settings::{Settings, Stamp};
+use crate::storage::record::Record;
+use crate::storage::secrets::Secret;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {

@@ -124,8 +124,8 @@ mod tests {
 
     use super::RestartFinding::{Outage, Ready, Timeout};
     use super::*;
-    use crate::safety::record::Record;
-    use crate::safety::state::State;
+    use crate::raft::state::State;
+    use crate::storage::record::Record;
     use crate::{NodeSettings, Settings};
 
     const NAMES: [&str; 3] = ["a", "b", "c"];

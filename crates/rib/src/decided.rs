@@ -2,7 +2,7 @@
 
 use bgp::{Key, Payload, Reader};
 
-use crate::{Decision, decision::Choice};
+use crate::{Decision, selection::Choice};
 
 /// A route's decision, copied out of the Loc-RIB to be shown to an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]

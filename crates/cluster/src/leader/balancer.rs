@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use ids::{NodeId, SlotId};
 
 use super::view::View;
-use crate::health::Role;
-use crate::safety::state::{Command, Move, State};
-use crate::speed::placement;
+use crate::faults::Role;
+use crate::placement;
+use crate::raft::state::{Command, Move, State};
 use crate::timing::CALM_AFTER;
 use crate::timing::clock::Moment;
 

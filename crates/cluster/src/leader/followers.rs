@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, NodeId};
 
-use crate::health::Role;
+use crate::faults::Role;
 use crate::local::Local;
 use crate::message::Ack;
-use crate::safety::lease::Grant;
-use crate::safety::log::Log;
-use crate::safety::state::State;
+use crate::raft::lease::Grant;
+use crate::raft::log::Log;
+use crate::raft::state::State;
 use crate::timing::clock::Moment;
 
 /// What the other nodes make of a follower's silence. Its next answer ends that.

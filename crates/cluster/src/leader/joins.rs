@@ -10,7 +10,7 @@ use std::time::Duration;
 use ids::{MapVersion, NodeId, SlotId};
 
 use crate::map::{Holder, Slot};
-use crate::safety::state::{Move, Step};
+use crate::raft::state::{Move, Step};
 use crate::timing::clock::Moment;
 
 /// Far longer than a slot with several full tables takes on a link that has room.

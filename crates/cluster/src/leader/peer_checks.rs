@@ -6,8 +6,8 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::view::View;
-use crate::health::{Fault, PeerCensus, silent_by_chance};
-use crate::safety::state::{Command, PeerCheck};
+use crate::faults::{Fault, PeerCensus, silent_by_chance};
+use crate::raft::state::{Command, PeerCheck};
 use crate::timing::clock::Moment;
 use crate::timing::{CONVERGENCE, IN_FLIGHT, INGRESS_FAILOVER, RECENT};
 

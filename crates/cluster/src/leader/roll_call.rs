@@ -10,7 +10,7 @@ use std::time::Duration;
 use ids::{Incarnation, NodeId};
 
 use super::view::View;
-use crate::safety::state::Command;
+use crate::raft::state::Command;
 
 #[derive(Clone, Copy)]
 pub(super) struct RollCall {

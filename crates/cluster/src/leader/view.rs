@@ -3,10 +3,10 @@
 use ids::{LogIndex, NodeId};
 
 use super::followers::Followers;
-use crate::health::LinkFault;
+use crate::faults::LinkFault;
 use crate::local::Local;
-use crate::safety::log::Log;
-use crate::safety::state::State;
+use crate::raft::log::Log;
+use crate::raft::state::State;
 
 /// Proposals wait while a worker in service has this much of the log still to take in.
 const MOST_LAG_BYTES: u64 = 4 << 20;

@@ -9,10 +9,10 @@ use std::time::Duration;
 use ids::{LogIndex, NodeId};
 
 use super::view::View;
-use crate::health::Fault;
+use crate::faults::Fault;
+use crate::health::Verdict;
 use crate::map::Slot;
-use crate::safety::state::{Command, State, Wait};
-use crate::speed::detector::Verdict;
+use crate::raft::state::{Command, State, Wait};
 use crate::timing::clock::Moment;
 use crate::timing::{GIVE_UP_AFTER, RETRY_AFTER};
 

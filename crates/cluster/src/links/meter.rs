@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::health::{LinkQuality, LinkStats, Tally};
+use crate::faults::{LinkQuality, LinkStats, Tally};
 use crate::timing::{MAX_TOLERANCE, STUCK_AFTER};
 
 /// So many losses among the last datagrams are seldom chance, and not yet proof of a lossy link.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::health::LinkFault;
+use crate::faults::LinkFault;
 use crate::links::credit::{Credit, Sent};
 use crate::timing::{CAUGHT_UP, RETRY_AFTER, STUCK_AFTER};
 

@@ -6,8 +6,8 @@
 use guard::Quarantine;
 
 use crate::change::Change;
+use crate::raft::state::State;
 use crate::releases::Releases;
-use crate::safety::state::State;
 use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;
 

@@ -15,7 +15,7 @@ use crate::change::{Change, Refusal, Ticket};
 use crate::load::Load;
 use crate::local::Local;
 use crate::message::Message;
-use crate::safety::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
+use crate::raft::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
 use crate::settings::{PIECE_BYTES, Settings, Stamp};
 use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;

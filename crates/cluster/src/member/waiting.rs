@@ -4,7 +4,7 @@ use ids::NodeId;
 
 use crate::founding::Hold;
 use crate::local::Local;
-use crate::safety::bootstrap::{self, Lack};
+use crate::membership::bootstrap::{self, Lack};
 use crate::settings::Stamp;
 
 const RECOVER: &str = "`stratus cluster recover --without`";

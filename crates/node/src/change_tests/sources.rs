@@ -9,7 +9,7 @@ use rib::{RefreshEpoch, RouteWriter, RunLabel, SessionId, Source, shard_of};
 
 use super::judge::{Event, Judge};
 use super::rules::{PREFIXES, SOURCES, source_address};
-use crate::feed::{Cause, Feed, Read, Wanted};
+use crate::messages::feed::{Cause, Feed, Read, Wanted};
 
 /// The last AS of a path, less this, says which event of which source announced it.
 pub(super) const FIRST_TAG: usize = 100_000;

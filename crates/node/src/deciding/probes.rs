@@ -5,8 +5,8 @@ use cluster::{NodeId, SlotId};
 use rib::{LocRib, ShardId};
 
 use super::decider::Decider;
-use crate::feed::Feed;
 use crate::mesh::Mesh;
+use crate::messages::feed::Feed;
 use crate::view::View;
 
 #[derive(Default)]

@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 use cluster::NodeId;
 
 use crate::bus::Bus;
-use crate::bus::messages::ToSessions;
-use crate::feed::Feed;
 use crate::mesh::{Mark, Mesh};
+use crate::messages::ToSessions;
+use crate::messages::feed::Feed;
 
 /// What one channel may have under way. It carries a burst across a failover without closing windows.
 const BACKLOG_BYTES: usize = 1 << 20;

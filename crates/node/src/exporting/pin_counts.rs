@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 
 use rib::Pin;
 
-use crate::bus::messages::Reading;
+use crate::messages::Reading;
 
 /// In how many slots each pin has a promptest peer that reads so.
 #[derive(Default)]

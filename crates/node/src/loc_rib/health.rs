@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use cluster::{Answers, Lane, NodeId, PathEvidence, PeerCensus, PeerPath, PeerPaths, Progress};
 
 use crate::bus::Threads;
-use crate::bus::messages::ToApplying;
 use crate::clock::TICK;
+use crate::messages::ToApplying;
 
 /// The lanes between workers.
 const LANES: [Lane; 3] = [Lane::Journal, Lane::Feed, Lane::Packets];

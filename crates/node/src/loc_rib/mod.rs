@@ -17,10 +17,10 @@ use cluster::{Event, LogIndex, Map, NodeId, Progress, Request};
 use config::Config;
 
 use crate::budget::Budget;
-use crate::bus::messages::{ToApplying, ToDeciding, ToExporting, ToSessions, ToSteering};
 use crate::bus::{Address, Bus, Threads};
 use crate::clock::TICK;
 use crate::memory;
+use crate::messages::{ToApplying, ToDeciding, ToExporting, ToSessions, ToSteering};
 use crate::observe::Stats;
 use crate::view::View;
 use decisions::{APPLY_BYTES_PER_STEP, Decisions, Entry};

@@ -12,7 +12,7 @@ use std::sync::RwLockReadGuard;
 
 use super::*;
 use crate::bus::SharedLocRib;
-use crate::copy_message::CopyMessage;
+use crate::messages::copy_message::CopyMessage;
 use crate::sessions::session::tests::CONFIG;
 use crate::{Setup, Worker};
 

@@ -24,11 +24,11 @@ use cluster::{NodeId, SlotId, Tenure, slot_of};
 use config::Config;
 use rib::{LocRib, SessionId, Shards};
 
-use crate::bus::messages::Usage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
-use crate::feed::{Allowed, Excess, Feed};
 use crate::mesh::Mesh;
+use crate::messages::Usage;
+use crate::messages::feed::{Allowed, Excess, Feed};
 use crate::observe::MemoryStats;
 use crate::view::{self, View};
 use payers::{Census, Charge, Entry, Payers};

@@ -7,7 +7,7 @@ use rib::{Slice, WeakChunk};
 
 use super::*;
 use crate::bus::Threads;
-use crate::bus::messages::EncodedOrder;
+use crate::messages::EncodedOrder;
 use crate::sessions::session::tests::CONFIG;
 
 const SLOT: SlotId = SlotId(0);

@@ -7,8 +7,8 @@ use std::time::Instant;
 use cluster::{Fault, NodeId, Role, slot_of};
 use wire::{Interface, Outgoing, Port};
 
-use crate::bus::messages::{ToSteering, Ways};
 use crate::bus::{Address, Bus};
+use crate::messages::{ToSteering, Ways};
 use crate::rack_peers::RackPeers;
 use crate::segments::{Outbound, TTL, layout};
 use crate::view::View;

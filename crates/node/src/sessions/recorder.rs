@@ -8,8 +8,8 @@ use cluster::Map;
 use config::{Peer, Verdict};
 use rib::LogIndex;
 
+use super::partition::Output;
 use super::session::{Event, LastState, Session};
-use super::slot::Output;
 use crate::clock::WallClock;
 use crate::observe::{Counters, Effect, EventLog, SlotLife};
 

@@ -14,7 +14,7 @@ use rib::{LogIndex, SessionId, ShardId};
 
 use super::feeder::Feeder;
 use super::session::Session;
-use crate::feed::Feed;
+use crate::messages::feed::Feed;
 use crate::observe::{BUCKETS_S, Histogram};
 use crate::view::View;
 

@@ -8,7 +8,7 @@ use rib::LogIndex;
 
 use super::Worker;
 use crate::clock::WallClock;
-use crate::sessions::slot::{Clearing, Slots};
+use crate::sessions::partition::{Clearing, Slots};
 
 impl Worker {
     /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.

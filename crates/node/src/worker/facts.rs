@@ -12,7 +12,7 @@ use rib::{Facts, LogIndex, PolicyVersion, ShardId};
 
 use super::Worker;
 use crate::deciding::WriterTerm;
-use crate::senders::Producer;
+use crate::restart::senders::Producer;
 
 /// What the node that fetches the facts works from.
 pub struct Writer {

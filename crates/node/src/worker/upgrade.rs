@@ -9,7 +9,7 @@ use rib::{Corrections, LogIndex};
 
 use super::Worker;
 use crate::{
-    sessions::slot::Slots,
+    sessions::partition::Slots,
     upgrade::{Comparer, Departure},
 };
 

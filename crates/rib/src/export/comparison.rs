@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{
     LocRib, LogIndex, PolicyVersion, Span, TargetFilter,
-    decision::Choice,
     family::{TableFormat, typed},
+    selection::Choice,
     target_filter::targets_of,
 };
 

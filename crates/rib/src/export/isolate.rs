@@ -20,7 +20,7 @@ use super::{
     rows::{Level, Row, Rows},
     update_group::UpdateGroup,
 };
-use crate::{DecisionWriter, Path, decision::Choice, family::TableFormat, loc_rib::Home};
+use crate::{DecisionWriter, Path, family::TableFormat, loc_rib::Home, selection::Choice};
 
 /// If so many different ways through a policy all fail, the rest are taken to. Each may cost a hang.
 const WAYS_TRIED: usize = 4;

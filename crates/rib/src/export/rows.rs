@@ -5,10 +5,10 @@ use std::ops::{AddAssign, Range};
 use ids::LogIndex;
 
 use crate::{
-    decision::Choice,
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
     loc_rib::{Home, Table, Value},
+    selection::Choice,
     warm::warm,
 };
 

@@ -9,11 +9,11 @@ use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
 use super::{GATHERS_NOBODY, Membership};
 use crate::api::{Event, Progress};
-use crate::health::{Fault, LinkFault, LinkQuality};
+use crate::faults::{Fault, LinkFault, LinkQuality};
 use crate::local::Local;
 use crate::message::{Ack, Heartbeat, Message};
-use crate::safety::lease::{Grant, LEASE_STEP};
-use crate::safety::log::GENESIS;
+use crate::raft::lease::{Grant, LEASE_STEP};
+use crate::raft::log::GENESIS;
 use crate::timing::{ONE_ROOM, STUCK_AFTER, stretch};
 
 impl Membership {

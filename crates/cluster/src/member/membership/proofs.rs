@@ -19,7 +19,7 @@ use crate::api::{Event, Output, ProofId};
 use crate::change::{Refusal, Ticket};
 use crate::local::Local;
 use crate::message::{Message, ReadIndex};
-use crate::safety::log::Position;
+use crate::raft::log::Position;
 use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
 
 /// Time for a change of leader, and for a node that has just joined or woken to catch up.

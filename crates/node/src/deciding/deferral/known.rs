@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use cluster::NodeId;
 
 use crate::clock::TICK;
-use crate::senders::KNOWN_FOR;
+use crate::restart::senders::KNOWN_FOR;
 use crate::view::View;
 
 const FORGET_AFTER_TICKS: u32 = (KNOWN_FOR.as_millis() / TICK.as_millis()) as u32;

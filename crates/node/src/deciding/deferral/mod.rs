@@ -19,7 +19,7 @@ use rib::{LocRib, LogIndex};
 
 use super::decider::Decider;
 use crate::clock::REPEAT_INTERVAL;
-use crate::senders::{Missing, Outage, Producer, QUIET_TIME, Senders, Table};
+use crate::restart::senders::{Missing, Outage, Producer, QUIET_TIME, Senders, Table};
 use crate::view::View;
 use known::KnownPeers;
 use outages::Outages;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bgp::Family;
 
 use crate::clock::TICK;
-use crate::senders::Outage;
+use crate::restart::senders::Outage;
 use crate::view::View;
 
 /// The oldest outage is forgotten beyond these (I9).

@@ -9,8 +9,8 @@ use rib::{BatchWriter, DecisionWriter, Holds, Path};
 
 use super::super::*;
 use super::ipv4;
-use crate::bus::messages::{Holdings, Reading};
 use crate::bus::{Input, Message};
+use crate::messages::{Holdings, Reading};
 
 /// What one node may have to pin for its sessions, with a tenth to spare.
 const MOST_PINS: usize = 54_000;

@@ -31,7 +31,7 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use rib::{Effects, Weight};
 
-use crate::feed::{Allowed, Excess};
+use crate::messages::feed::{Allowed, Excess};
 
 use arrears::Arrears;
 use growth::{Baseline, Speakers};

@@ -7,7 +7,7 @@ use cluster::{Credit, MapVersion, NodeId, SlotId};
 use super::order::Order;
 use super::record::Batch;
 use crate::bus::Bus;
-use crate::bus::messages::{Demand, EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
+use crate::messages::{Demand, EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
 
 #[derive(Default)]
 pub(crate) struct Links {

@@ -6,7 +6,7 @@ use rib::{Chunk, SessionId, ShardId, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Batch, Record, translate};
-use crate::bus::messages::{EncodedOrder, INLINE_BYTES};
+use crate::messages::{EncodedOrder, INLINE_BYTES};
 
 /// What an owner tells a copy of one slot, or a copy its owner. `B` is a batch, in whichever form.
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use guard::false_alarms;
 
 use super::tests::{CONFIG, dialect, taken_over};
 use super::*;
-use crate::changes::Changes;
+use crate::messages::changes::Changes;
 use crate::sessions::journal::{Phase, Record};
 use crate::view::View;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use cluster::NodeId;
 
 use super::Session;
-use crate::senders::KNOWN_FOR;
+use crate::restart::senders::KNOWN_FOR;
 
 /// Slow disks must not cost a session its hold time, which may be 3 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use rib::{SHARDS, ShardId, StaleBelow};
 
 use super::Replica;
 use super::replayed::Replayed;
-use crate::changes::Changes;
+use crate::messages::changes::Changes;
 
 #[derive(Default)]
 pub(super) struct Marking {

@@ -43,7 +43,7 @@ fn commit(session: &mut Session) {
 
 fn hear(session: &mut Session, input: Vec<u8>, now: Instant) {
     session.replica.apply(Record::Input(input.into()));
-    let out = &mut crate::changes::Changes::new();
+    let out = &mut crate::messages::changes::Changes::new();
     out.set_room(|_| usize::MAX);
     session.parse(&mut Default::default(), Some(out), usize::MAX, now);
     commit(session);

@@ -6,8 +6,8 @@ use tcp::{Flags, Segment};
 
 use super::tests::{CONFIG, taken_over};
 use super::*;
-use crate::bus::messages::Reading;
 use crate::clock::TICK;
+use crate::messages::Reading;
 use crate::sessions::journal::Phase;
 
 const HOLD_TIME_S: f64 = 9.0;

@@ -8,7 +8,7 @@ use handover::{Result, narrow, parse, refused, session::State};
 use rib::{Chunk, SessionId};
 
 use super::Replica;
-use crate::bus::messages::Reading;
+use crate::messages::Reading;
 use crate::peer_bfd::BfdPacket;
 use crate::sessions::journal::{
     AwaitedBfd, BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness,

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use super::timers::Sample;
 use super::{Fsm, Replica};
-use crate::bus::messages::Reading;
 use crate::clock::Tick;
+use crate::messages::Reading;
 use crate::sessions::journal::{Hearing, Record};
 
 /// Output is charged to a peer that has left it unacknowledged for this long.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bgp::{Families, Key, Update, WireRoute, with_format};
 use rib::{AdjIn, RouteList, RunLabel, StaleBelow};
 
-use crate::changes::Changes;
+use crate::messages::changes::Changes;
 
 #[derive(Default)]
 pub(super) struct Replayed {

@@ -9,10 +9,10 @@ use rib::{SessionId, Weight};
 
 use super::timers::Timer;
 use super::{Replica, Session};
-use crate::bus::messages::Reading;
 use crate::clock::TICK;
+use crate::messages::Reading;
+use crate::messages::stream::Place;
 use crate::sessions::journal::Phase;
-use crate::stream::Place;
 
 /// With the wait for the next tick, this is still too short for timers to take it for a pause.
 const LONGEST_DELAY: Duration = TICK.saturating_mul(3);

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::tests::{CONFIG, dialect, taken_over};
 use super::*;
-use crate::changes::Changes;
+use crate::messages::changes::Changes;
 use crate::sessions::journal::Phase;
 use crate::view::View;
 

@@ -9,7 +9,7 @@ use cluster::{LogIndex, Restart};
 
 use super::Session;
 use crate::clock::Tick;
-use crate::senders::{QUIET_TIME, Table, Unfinished};
+use crate::restart::senders::{QUIET_TIME, Table, Unfinished};
 
 /// A peer that has given a connection up may still deliver what it had written, just before its reset.
 const AFTER_SILENCE: Duration = Duration::from_secs(10);

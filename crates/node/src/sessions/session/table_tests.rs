@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::stale_tests::{Pair, announcement};
 use super::*;
 use crate::clock::TICK;
-use crate::senders::{QUIET_TIME, Table};
+use crate::restart::senders::{QUIET_TIME, Table};
 
 /// After how long the table counts as whole, if at each of 200 ticks the path of this number is being parsed.
 fn whole_after(mut pair: Pair, number_at: fn(u32) -> u32) -> Option<Duration> {

@@ -9,8 +9,8 @@ use rib::Chunk;
 use tcp::{Flags, Segment};
 
 use super::*;
-use crate::changes::Changes;
-use crate::pacing::{Marker, Passed};
+use crate::flow::pacing::{Marker, Passed};
+use crate::messages::changes::Changes;
 use crate::segments::BGP_PORT;
 use crate::sessions::journal::Phase;
 use bgp::Dialect;
@@ -511,7 +511,10 @@ fn a_notification_that_a_reset_has_overtaken_is_the_last_error_and_no_second_fla
     let mut session = Session::resume(replica, &view.config, 1500, now);
     session.fsm.handle_reset(&session.replica);
     commit_and_parse(&mut session, now);
-    let (mut output, mut log) = (crate::sessions::slot::Output::default(), Default::default());
+    let (mut output, mut log) = (
+        crate::sessions::partition::Output::default(),
+        Default::default(),
+    );
     let peer = session.address();
     (output.events).extend(std::iter::from_fn(|| Some((peer, session.poll_event()?))));
     crate::sessions::recorder::Recorder::default().note_output(

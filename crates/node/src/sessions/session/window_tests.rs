@@ -7,7 +7,7 @@ use tcp::{Flags, Segment};
 use super::tests::{CONFIG, commit_some_and_parse, taken_over};
 use super::*;
 use crate::clock::TICK;
-use crate::pacing::{Marker, Passed};
+use crate::flow::pacing::{Marker, Passed};
 use crate::sessions::journal::Phase;
 
 const STEP: Duration = Duration::from_millis(5);

@@ -6,7 +6,7 @@ use config::{LocationId, Role};
 use super::bench::*;
 use crate::{
     BatchWriter, DecisionWriter, Holds, Pace, Path, Recipient,
-    decision::{Pick, Ranking},
+    selection::{Pick, Ranking},
 };
 
 /// Bug 1230. All policies reject the best path, and each passes just one other.

@@ -6,7 +6,7 @@ use config::LocationId;
 use super::bench::*;
 use crate::{
     BatchWriter, Decision, DecisionWriter, Pace, Path, Pulled, Recipient,
-    decision::{Pick, Ranking},
+    selection::{Pick, Ranking},
 };
 
 const FIRST: [u8; 5] = [0, 8, 2, 0x9c, 0xe1];

@@ -10,7 +10,7 @@ use config::{LocationId, Role};
 
 use crate::{
     BatchWriter, Decision, DecisionWriter, Path, PolicyVersion, Slice,
-    decision::{Pick, Ranking},
+    selection::{Pick, Ranking},
     test_names as names,
 };
 

@@ -4,8 +4,8 @@ use config::LocationId;
 
 use super::*;
 use crate::{
-    decision::{Pick, Ranking},
     limits::CROWDED_SHARD,
+    selection::{Pick, Ranking},
 };
 
 #[test]

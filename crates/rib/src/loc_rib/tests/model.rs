@@ -6,7 +6,7 @@ use bgp::Ipv6Prefix;
 use rand::{Rng, rngs::StdRng};
 
 use super::*;
-use crate::{PolicyVersion, decision::Choice, family::TableFormat};
+use crate::{PolicyVersion, family::TableFormat, selection::Choice};
 
 const KEYS: usize = 90;
 

@@ -1,0 +1,588 @@
+//! Steering: draws peers' packets to the cluster, and brings each to the sessions that it is for.
+//!
+//! The `vip` module answers for the node's VIPs or ECMP next hops, polices what is not known to be a live
+//! session's, and forwards what is another node's. Under `routed` steering `anycast` draws the
+//! packets in the first place. Sessions send their replies straight out, and have only those of a
+//! stalled session `relay`ed by a standby. `probes` test all these ways, for the failure detector.
+//! Once one is broken, the `near` peers on the link itself are asked which side they are on.
+//! Those that are `stranded` beyond a cut come in by a node on their side.
+//! A door that peers do not reach all the same is moved on `trial`, and such a rack withdraws on `rack_trial`.
+//! One that has lost an IP version already is a `half_rack`. Only the `outcome` of a trial shows a fault.
+//! Peers' `bfd` packets go to their owners over the nodes' own links.
+//! A router's `redirects` to this node are undone.
+
+pub(crate) mod anycast;
+mod bfd;
+mod half_rack;
+mod near;
+mod outcome;
+mod paths;
+mod probes;
+mod rack_trial;
+mod redirects;
+pub(crate) mod relay;
+mod silent_peers;
+mod stranded;
+mod trial;
+pub(crate) mod vip;
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cluster::{Lane, NodeId, PeerPath, PeerPaths, Request, slot_of};
+use config::Mode;
+use wire::{Fragment, Frame, Interface, Mac};
+
+use crate::bus::{Bus, Stage};
+use crate::clock::Lease;
+use crate::messages::{Listed, ToApplying, ToSessions, ToSteering, Ways};
+use crate::observe::Stats;
+use crate::refusals::Refusals;
+use crate::segments::{Refusal, Silence, Via};
+use crate::setup::Setup;
+use crate::view::View;
+use anycast::Announcer;
+use half_rack::HalfRack;
+use near::NearPeers;
+use outcome::Outcome;
+use probes::{Prober, Reach, Router};
+use rack_trial::{Accuser, Plea, Record};
+use relay::Relayed;
+use silent_peers::SilentPeers;
+use trial::Trials;
+use vip::{Door, FilterSpec};
+
+/// Leases come five to ten times a second, and a silent node is replaced about this soon.
+const LEASE_OVERDUE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Steering {
+    name: String,
+    pub(crate) interface: Interface,
+    pub(crate) announcer: Announcer,
+    pub(crate) has_carrier: bool,
+    door: Option<(Door, View)>,
+    prober: Prober,
+    bfd: bfd::PeerBfd,
+    near: NearPeers,
+    stranded: stranded::Stranded,
+    redirects: redirects::Redirects,
+    silent_peers: SilentPeers,
+    trials: Trials,
+    accuser: Accuser,
+    record: Record,
+    outcome: Outcome,
+    /// By IP version.
+    half_rack: [HalfRack; 2],
+    lease: Lease,
+    /// From then on the next lease is overdue, and the others may have moved on without us.
+    doubt_at: Option<Instant>,
+    /// As the sessions were last told.
+    ways: Option<Ways>,
+    is_filter_spec_due: bool,
+    strangers: Refusals,
+}
+
+fn is_routed(view: &View) -> bool {
+    view.config.steering.mode == Mode::Routed
+}
+
+impl Steering {
+    pub(crate) fn new(setup: Setup) -> Steering {
+        Steering {
+            prober: Prober::new(setup.seed, setup.mtu),
+            bfd: bfd::PeerBfd::new(setup.seed),
+            interface: setup.interface(),
+            name: setup.name,
+            near: NearPeers::default(),
+            stranded: Default::default(),
+            redirects: Default::default(),
+            silent_peers: SilentPeers::default(),
+            trials: Trials::default(),
+            accuser: Accuser::default(),
+            record: Record::default(),
+            outcome: Outcome::default(),
+            half_rack: Default::default(),
+            announcer: Announcer::default(),
+            has_carrier: true,
+            door: None,
+            lease: Lease::default(),
+            doubt_at: None,
+            ways: None,
+            is_filter_spec_due: false,
+            strangers: Refusals::default(),
+        }
+    }
+
+    /// A bond takes another MAC when it fails over. Sessions are told with their [`Ways`], and the
+    /// other nodes through the log.
+    pub(crate) fn change_interface(&mut self, interface: Interface, bus: &mut Bus, now: Instant) {
+        let Interface { mac, mtu } = interface;
+        tracing::info!("the peer-facing interface now has MAC {mac} and MTU {mtu}");
+        (self.interface, self.prober.mtu) = (interface, mtu);
+        bus.requests.push_back(Request::Mac(mac.0));
+        if let Some((_, view)) = &self.door {
+            self.follow(&view.clone(), bus, now);
+        }
+    }
+
+    pub(crate) fn is_from_a_node(&self, frame: &[u8]) -> bool {
+        (self.door.as_ref()).is_some_and(|(door, _)| door.forwarding_table().is_from_a_node(frame))
+    }
+
+    pub(crate) fn handle_frame(&mut self, frame: &[u8], via: Via, bus: &mut Bus, now: Instant) {
+        let Some((door, view)) = &mut self.door else {
+            return;
+        };
+        if let Some(udp) = wire::Udp::parse(frame) {
+            self.handle_udp(udp, bus, now);
+        } else if let Some(fragment) = Fragment::parse(frame) {
+            if let Some(whole) = door.receive_fragment(frame, &fragment, via, view, now) {
+                self.handle_frame(&whole, Via::Node, bus, now);
+            }
+        } else if let Some(peer) = door.receive(frame, via, view, now).map(|it| it.peer()) {
+            match view.slot(slot_of(peer)).owner == view.me {
+                true => bus.try_to_tell_slot(slot_of(peer), || {
+                    ToSessions::Frame(Bytes::copy_from_slice(frame))
+                }),
+                false => self.strangers.count(Refusal::Stranger, peer, now),
+            }
+        } else if let Some((peer, mac)) = door.poll_neighbour() {
+            self.near.hear(peer);
+            if let Some(service) = view.config.router.address_for(peer) {
+                (self.stranded).handle_answer(peer, [self.interface.mac, mac], service);
+            }
+            bus.try_to_tell_slot(slot_of(peer), || ToSessions::Neighbour(peer, mac));
+        }
+    }
+
+    pub(crate) fn handle_relayed(
+        &mut self,
+        from: NodeId,
+        message: Relayed<&[u8]>,
+        bus: &mut Bus,
+        now: Instant,
+    ) {
+        match (message, &mut self.door) {
+            (Relayed::Inbound(frame), _) => self.handle_frame(frame, Via::Node, bus, now),
+            // It may have waited for any time, in a thread that stood still or on a link that was cut.
+            (Relayed::Outbound(tenure, frame), Some((door, view))) => {
+                if view.map.tenure(from) == Some(tenure) {
+                    door.send_for_owner(frame, now);
+                }
+            }
+            (Relayed::Stalled(peer), Some((door, view))) => {
+                door.handle_stalled(peer, now);
+                if view.may_be_beyond_cut_with(view.me, peer) && door.is_gateway_silent(peer) {
+                    self.stranded.note_question(peer, now);
+                    door.ask_for(peer, now);
+                }
+            }
+            (Relayed::Silent(peer), _) => self.handle_accusation(peer, Plea::Silent, now),
+            (Relayed::Missing(peer), _) => self.handle_accusation(peer, Plea::Alive, now),
+            (Relayed::Expiring(peer), _) => self.handle_accusation(peer, Plea::Expiring, now),
+            (Relayed::Answered(peer), Some((_, view))) if is_routed(view) => {
+                self.half_rack[trial::version(peer)].handle_answered(peer);
+                (self.record).handle_answered(peer, self.accuser.is_whole(view.me, view))
+            }
+            (Relayed::Answered(peer), Some((_, view))) => {
+                self.trials.handle_answered(peer, view, now)
+            }
+            (Relayed::HeardElsewhere(peer), _) => self.outcome.handle_heard_elsewhere(peer, now),
+            (Relayed::Bfd(message), _) => self.handle_bfd(from, message, bus, now),
+            (Relayed::Mark(mark), Some((door, _))) => door.carrier.handle_mark(from, mark),
+            (Relayed::Echo(mark), Some((door, _))) => door.carrier.handle_echo(from, mark, now),
+            (Relayed::Subnet(subnet), Some((_, view))) => {
+                self.redirects.handle_subnet(from, subnet, view)
+            }
+            (Relayed::Notice(notice), _) => self.prober.handle_notice(from, notice, now),
+            (Relayed::Report(report), _) => self.prober.handle_report(from, report),
+            (_, None) => {}
+        }
+    }
+
+    fn handle_accusation(&mut self, peer: IpAddr, plea: Plea, now: Instant) {
+        let Some((door, view)) = &self.door else {
+            return;
+        };
+        if !is_routed(view) {
+            self.trials.handle_silent(peer, view, now)
+        } else if view.map.attracts_traffic(view.me) {
+            let is_last_rack = self.accuser.is_last_rack(view.me);
+            (self.record).handle_silent(peer, plea, is_last_rack, now)
+        } else if rack_trial::is_limited(view.me, view) {
+            let ip = trial::version(peer);
+            let is_withdrawn = self.announcer.is_suspected(ip);
+            let peers = door.directory.peers_over(peer.is_ipv4());
+            let is_suspected = self.half_rack[ip].handle_silent(peer, peers, is_withdrawn, now);
+            self.announcer.suspect(ip, is_suspected)
+        }
+    }
+
+    /// Gives a message to a node, if it is in service. It may be this one.
+    fn tell(&mut self, to: NodeId, message: Relayed<&[u8]>, bus: &mut Bus, now: Instant) {
+        match &mut self.door {
+            Some((_, view)) if to == view.me => self.handle_relayed(to, message, bus, now),
+            Some((door, view)) if view.map.tenure(to).is_some() => door.relay(to, message),
+            _ => {}
+        }
+    }
+
+    /// Sends the probes that are due, and adds what they have shown to `paths`.
+    fn probe(&mut self, paths: &mut PeerPaths, bus: &mut Bus, now: Instant) {
+        let Some((door, view)) = &mut self.door else {
+            return;
+        };
+        let routers = door.gateways().map(|it| Router {
+            address: it.address,
+            mac: it.mac,
+        });
+        self.prober
+            .follow_uplinks(self.announcer.own_addresses(), &Vec::from_iter(routers));
+        let is_troubled = self.near.is_isolated()
+            || paths.contains(&PeerPath::Down)
+            || self.prober.misses_any(paths::reach(*paths, door));
+        let asks = is_troubled && self.lease.holds(now) && !view.config.steering.on_link.is_empty();
+        let peers = asks.then(|| paths::only_near_peers(door, view));
+        if let Some(peer) = self.near.tick(peers.unwrap_or_default()) {
+            door.ask_for(peer, now);
+        }
+        for path in paths.iter_mut().filter(|_| self.near.is_isolated()) {
+            if matches!(path, PeerPath::Up | PeerPath::Down) {
+                *path = PeerPath::Isolated;
+            }
+        }
+        let reach = paths::reach(*paths, door);
+        if self.lease.holds(now) {
+            let mark = self.prober.mark();
+            let sending = self.prober.tick(view, reach, now);
+            self.is_filter_spec_due |= mark != self.prober.mark();
+            sending
+                .probes
+                .into_iter()
+                .for_each(|it| door.send_probe(it));
+            for gateway in door.doubted_gateways(now) {
+                if let Some(echo) = self.prober.echo(gateway, view) {
+                    door.send_probe(echo);
+                }
+            }
+            for (to, notice) in sending.notices {
+                door.relay(to, Relayed::Notice(notice));
+            }
+            for (to, report) in sending.reports {
+                door.relay(to, Relayed::Report(report));
+            }
+            if sending.ends_outage {
+                bus.tell_all_groups(|| ToSessions::OutageEnd);
+            }
+        }
+        self.is_filter_spec_due |= door.bypass(self.prober.unreachable(view, reach), view, now);
+        let is_unproven = [0, 1].map(|ip| {
+            reach[ip] == Reach::Router
+                && self.prober.is_unproven(ip)
+                && !door.directory.has_flows(ip == 0)
+        });
+        let is_on_trial = self.trials.tick(is_unproven, view, now);
+        for (ip, path) in paths.iter_mut().enumerate() {
+            if *path == PeerPath::Up {
+                let follows_gateway = (reach[ip], reach[1 - ip])
+                    == (Reach::Segment, Reach::Nothing)
+                    && !door.directory.has_flows(ip == 0);
+                *path = self.prober.path(ip, follows_gateway);
+            }
+        }
+        self.accuser.tick(now);
+        self.silent_peers.tick(now);
+        self.stranded.tick(self.lease.holds(now), now);
+        self.half_rack.iter_mut().for_each(|it| it.tick(now));
+        let is_faulty = (paths.iter()).any(|it| !matches!(it, PeerPath::Up | PeerPath::Unused));
+        let may_announce = view.map.attracts_traffic(view.me);
+        if may_announce && self.accuser.is_first_rack(view.me) {
+            self.record.give_way(now);
+        }
+        let is_rack_on_trial = self.record.tick(may_announce, is_faulty, now);
+        for (path, is_on_trial) in paths.iter_mut().zip(is_on_trial) {
+            if *path == PeerPath::Up && (is_on_trial || is_rack_on_trial) {
+                *path = PeerPath::Unheard;
+            }
+        }
+    }
+
+    pub(crate) fn poll_filter_spec(&mut self) -> Option<FilterSpec> {
+        let (door, view) = self.door.as_mut()?;
+        std::mem::take(&mut self.is_filter_spec_due)
+            .then(|| door.take_filter_spec(view, self.prober.mark()))
+    }
+
+    /// The pinned gateways that the kernel speaks with too. One that has stopped answering at that
+    /// MAC is left out, so that a wrong pin does not cut the node off from those who could mend it.
+    pub(crate) fn kernel_pins(&self) -> Vec<(IpAddr, Mac)> {
+        let Some((door, view)) = self.door.as_ref().filter(|(_, view)| is_routed(view)) else {
+            return Vec::new();
+        };
+        let pinned = &view.config.steering.gateway_macs;
+        let answering = door.gateways().filter(|it| !it.is_silent);
+        answering
+            .filter_map(|it| Some((it.address, Mac(*pinned.get(&it.address)?))))
+            .collect()
+    }
+
+    pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
+        self.door.as_mut()?.0.poll_carried()
+    }
+
+    /// Without a lease only the gateways are asked for.
+    pub(crate) fn poll_frame(&mut self, now: Instant) -> Option<wire::Outgoing> {
+        let (door, _) = self.door.as_mut()?;
+        match self.lease.holds(now) {
+            true => (self.stranded.poll_frame().map(Frame::into))
+                .or_else(|| door.poll_frame(self.doubt_at < Some(now), now)),
+            false => door.poll_without_lease(now).map(Frame::into),
+        }
+    }
+
+    pub(crate) fn send_frames(&mut self, frames: &[Vec<u8>], now: Instant) {
+        if let Some((door, _)) = &mut self.door {
+            frames.iter().for_each(|it| door.send_for_owner(it, now));
+        }
+    }
+
+    pub(crate) fn poll_forwarded(&mut self, now: Instant) -> Option<Frame> {
+        let (door, _) = self.door.as_mut().filter(|_| self.lease.holds(now))?;
+        door.poll_forwarded()
+    }
+
+    pub(crate) fn stats(&self, now: Instant) -> Stats {
+        let broken_ways = (self.door.as_ref()).map(|(_, view)| self.prober.broken_ways(view, now));
+        Stats {
+            broken_ways: broken_ways.unwrap_or_default(),
+            ..self.strangers.stats()
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn door(&mut self) -> &mut Door {
+        &mut self.door.as_mut().unwrap().0
+    }
+}
+
+impl Stage for Steering {
+    type Message = ToSteering;
+
+    fn follow(&mut self, view: &View, bus: &mut Bus, now: Instant) {
+        self.announcer
+            .follow(&self.name, &view.map, &view.config, now);
+        let dismissals = self.prober.dismissals(view);
+        self.prober.follow(view);
+        self.bfd.follow(view, now);
+        self.trials.follow(view, now);
+        self.accuser.follow(view, now);
+        self.announcer.may_give_way = self.accuser.has_two_sound_racks(view);
+        let door = self.door.take().map(|(door, _)| door);
+        let mut door = door.unwrap_or_else(|| Door::new(view, now));
+        let replays = door.follow(self.interface, view, now);
+        dismissals.into_iter().for_each(|it| door.send_probe(it));
+        (self.door, self.is_filter_spec_due) = (Some((door, view.clone())), true);
+        (replays.iter()).for_each(|frame| self.handle_frame(frame, Via::Replay, bus, now));
+    }
+
+    fn leave(&mut self, _: &mut Bus) {
+        self.announcer.leave();
+        self.prober.leave();
+        (self.door, self.lease, self.ways) = (None, Lease::default(), None);
+    }
+
+    fn handle(&mut self, message: ToSteering, bus: &mut Bus, now: Instant) {
+        match message {
+            ToSteering::Frame(frame, via) => self.handle_frame(&frame, via, bus, now),
+            ToSteering::Detour(standby, tenure, frame) => {
+                // It leaves under the standby's lease, so ours is checked here.
+                if let Some((door, _)) = self.door.as_mut().filter(|_| self.lease.holds(now)) {
+                    door.carrier
+                        .carry(standby, None, Relayed::Outbound(tenure, &frame), now);
+                }
+            }
+            ToSteering::BfdBy(standby, packet) => {
+                // It leaves under the standby's lease, so ours is checked here.
+                if self.lease.holds(now) {
+                    self.tell(
+                        standby,
+                        Relayed::Bfd(bfd::BfdMessage::ToPeer(packet)),
+                        bus,
+                        now,
+                    );
+                }
+            }
+            ToSteering::Delivered(times) => self.handle_deliveries(times, now),
+            ToSteering::RackPeers(arrivals) => self.redirects.handle_arrivals(arrivals),
+            ToSteering::BfdOverdue(scope) => self.call_roll(scope, bus, now),
+            ToSteering::Stalled(peer) => {
+                if let Some((door, view)) = &mut self.door {
+                    let holders = view.map.in_service().filter(|&it| {
+                        view.map.doors.contains(&it) || view.may_be_beyond_cut_with(it, peer)
+                    });
+                    for holder in holders.filter(|&it| it != view.me) {
+                        door.relay(holder, Relayed::Stalled(peer));
+                    }
+                }
+            }
+            ToSteering::Silent(silence) => {
+                let Silence {
+                    peer,
+                    last,
+                    hold_time,
+                    ..
+                } = silence;
+                if let Some((door, view)) = &mut self.door
+                    && let Some(service) = view.config.router.address_for(peer)
+                {
+                    let dead_ends = self.redirects.dead_ends(peer, view).into_iter();
+                    dead_ends.for_each(|hops| door.redirect_from(hops, service, peer));
+                }
+                let peers = (self.door.as_ref()).map_or((0, 0), |(door, view)| {
+                    (
+                        door.directory.peers_over(peer.is_ipv4()),
+                        view.map.nodes.len(),
+                    )
+                });
+                // One that is heard, and whose data is missing, is not dead.
+                let is_heard = last.is_some_and(|(_, at)| now < at + tcp::MIN_RTO);
+                if !is_heard && !self.silent_peers.add(peer, peers, now) {
+                    return;
+                }
+                let accused = match &self.door {
+                    Some((_, view)) if is_routed(view) => self.accuser.accuse(&silence, view, now),
+                    Some((_, view)) => {
+                        Vec::from_iter(self.trials.accuse(peer, last, hold_time, view, now))
+                    }
+                    None => Vec::new(),
+                };
+                let is_alive =
+                    is_heard || last.is_some_and(|(_, at)| self.accuser.has_cut_off(&accused, at));
+                let kind = if silence.is_expiring && self.accuser.may_insist(peer, &accused, now) {
+                    Relayed::Expiring
+                } else if is_alive {
+                    Relayed::Missing
+                } else {
+                    Relayed::Silent
+                };
+                let limited = match &self.door {
+                    Some((_, view)) if is_routed(view) => self.accuser.limited(&silence, view, now),
+                    _ => Vec::new(),
+                };
+                for node in accused.into_iter().chain(limited) {
+                    self.tell(node, kind(peer), bus, now);
+                }
+            }
+            ToSteering::Answered(peer) => {
+                self.silent_peers.hear(peer);
+                let (mut rack, holder) = (self.accuser.hear(peer), self.trials.hear(peer));
+                let has_accused = !rack.is_empty() || holder.is_some();
+                let view = self.door.as_ref().filter(|_| has_accused);
+                for node in view.map_or_else(Vec::new, |(_, view)| outcome::failed_over(view)) {
+                    self.tell(node, Relayed::HeardElsewhere(peer), bus, now);
+                }
+                if let Some((_, view)) = self.door.as_ref().filter(|(_, view)| is_routed(view)) {
+                    let nodes = view.map.in_service();
+                    rack.extend(nodes.filter(|&it| rack_trial::is_limited(it, view)));
+                }
+                for node in rack.into_iter().chain(holder) {
+                    self.tell(node, Relayed::Answered(peer), bus, now);
+                }
+            }
+            ToSteering::Listing(Listed {
+                owner,
+                slot,
+                listing,
+            }) => {
+                if let Some((door, view)) = &mut self.door
+                    && view.slot(slot).owner == owner
+                {
+                    door.directory.replace(slot, listing);
+                }
+            }
+            ToSteering::Allowance(allowance) => {
+                if let Some((door, _)) = &mut self.door {
+                    door.directory.allowance = allowance;
+                }
+            }
+            ToSteering::Lease(until) => {
+                let tenure = self.door.as_ref().and_then(|(_, view)| view.tenure());
+                (self.outcome).handle_lease(!self.lease.holds(now), tenure, now);
+                (self.lease, self.doubt_at) = (Lease(Some(until)), Some(now + LEASE_OVERDUE));
+            }
+        }
+    }
+
+    fn tick(&mut self, bus: &mut Bus, now: Instant) {
+        if let Some((door, view)) = &mut self.door {
+            door.tick(now);
+            self.announcer
+                .confirm(std::mem::take(&mut door.has_arrivals));
+            self.redirects.handle_arrivals(door.rack_peers.take());
+            if let [Some(own), _] = self.announcer.own_addresses() {
+                let is_connected = |peer| door.directory.is_connected(peer);
+                let due = self
+                    .redirects
+                    .tick(self.announcer.is_announcing(0), is_connected);
+                due.into_iter().for_each(|it| door.redirect(own, it));
+                if let Some(hosts) = self.announcer.subnet()
+                    && self.redirects.is_subnet_due(now)
+                {
+                    for node in view.map.in_service().filter(|&it| it != view.me) {
+                        door.relay(node, Relayed::Subnet(redirects::Subnet { own, hosts }));
+                    }
+                }
+            }
+            door.carrier.tick(|it| view.map.tenure(it).is_some(), now);
+            self.is_filter_spec_due |= door.has_new_filter_spec();
+        }
+        let configured = self.door.as_ref().map(|(door, view)| (door, view));
+        let mut paths = paths::peer_paths(self.has_carrier, configured, &self.announcer, now);
+        self.probe(&mut paths, bus, now);
+        self.tick_bfd(bus, now);
+        self.announcer.tick(paths, self.prober.worse_routers());
+        let is_new = |ip| {
+            self.door.as_ref().is_none_or(|(door, view)| {
+                self.announcer.is_route_new(ip, now)
+                    && (door.directory.has_flows(ip == 0) || !door.directory.is_complete(&view.map))
+            })
+        };
+        bus.report(ToApplying::NewRoutes([0, 1].map(is_new)));
+        bus.report(ToApplying::PeerPaths(
+            paths,
+            [0, 1].map(|ip| self.prober.passes_router(ip)),
+            self.outcome.tick(paths.contains(&PeerPath::Unheard), now),
+        ));
+        let overdue = (self.door.iter()).flat_map(|(door, _)| door.carrier.overdue(now));
+        bus.report(ToApplying::Overdue(Lane::Packets, overdue.collect()));
+    }
+
+    fn step(&mut self, bus: &mut Bus, now: Instant) -> Option<Instant> {
+        let is_leased = self.lease.holds(now);
+        self.announcer.step(is_leased, now);
+        self.bfd.end_turn();
+        let (door, _) = self.door.as_mut()?;
+        door.carrier.step();
+        door.avoid_gateways(|router| self.announcer.avoids(router));
+        if self.announcer.poll_nudge(now) {
+            bus.tell_all_groups(|| ToSessions::OutageEnd);
+        }
+        let subnet = self.announcer.subnet();
+        door.rack_peers.subnet = subnet;
+        let is_known = |it: &Ways| {
+            (it.interface, it.has_carrier, it.subnet) == (self.interface, self.has_carrier, subnet)
+                && door.gateways().eq(it.gateways.iter().copied())
+        };
+        if !self.ways.as_ref().is_some_and(is_known) {
+            let ways = self.ways.insert(Ways {
+                interface: self.interface,
+                has_carrier: self.has_carrier,
+                gateways: door.gateways().collect(),
+                subnet,
+            });
+            bus.tell_all_groups(|| ToSessions::Ways(ways.clone()));
+        }
+        door.deadline().filter(|_| is_leased)
+    }
+}

@@ -1,0 +1,279 @@
+//! A slot as a standby or a joiner holds it, and as its next owner does until it may speak.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use cluster::{Birth, Epoch, Holder, NodeId, SlotId};
+use rib::SessionId;
+
+use super::deferred_free::DeferredFree;
+use super::floor::Floor;
+use super::hold_down::HoldDowns;
+use super::sessions::Sessions;
+use super::streams;
+use super::untold::Found;
+use crate::messages::feed::{Cause, Feed, Read};
+use crate::sessions::feeder::Feeder;
+use crate::sessions::journal::{Batch, Followers, Journal, Links, Order, Record};
+use crate::sessions::passes::Passes;
+use crate::sessions::session::{Event, Replica};
+
+pub(super) const NO_PREDECESSOR: &str = "the session whose routes it takes is gone";
+
+pub(crate) struct SlotReplica {
+    pub(super) born: Birth,
+    pub(super) journal: Journal,
+    pub(super) replicas: Sessions<Replica>,
+    pub(super) hold_downs: HoldDowns,
+    pub(super) floor: Floor,
+    /// As this joiner, the node has yet to get the old values that the sessions name.
+    pub(super) lacks_past: Option<Holder>,
+    pub(super) duty: Duty,
+    /// A record did not fit, so the node asks for a new copy.
+    pub(super) is_damaged: bool,
+    /// The sessions that it has said it is behind with. None until it has told this owner.
+    pub(super) behind: Option<Vec<SessionId>>,
+    pub(super) last_tick: Option<std::time::Instant>,
+}
+
+pub(super) enum Duty {
+    /// It has heard nothing from the present owner, or is itself an owner out of service.
+    Waiting,
+    /// It follows the owner of this epoch.
+    Following(Epoch),
+    /// It is the new owner, and waits for the standbys to hold its tail.
+    TakingOver {
+        followers: Followers,
+        /// Reads that have come meanwhile.
+        reads: VecDeque<Read>,
+    },
+}
+
+impl SlotReplica {
+    pub(super) fn empty(born: Birth) -> SlotReplica {
+        SlotReplica {
+            born,
+            journal: Journal::default(),
+            replicas: Sessions::default(),
+            hold_downs: HoldDowns::default(),
+            floor: Floor::default(),
+            lacks_past: None,
+            duty: Duty::Waiting,
+            is_damaged: false,
+            behind: None,
+            last_tick: None,
+        }
+    }
+
+    /// Follows the map, in which the slot is `mine` to serve or not.
+    pub(super) fn follow(
+        &mut self,
+        id: SlotId,
+        placement: &cluster::Slot,
+        mine: bool,
+        passes: &Passes,
+        links: &mut Links,
+    ) {
+        (self.lacks_past).take_if(|it| !placement.joiners.contains(it));
+        match &mut self.duty {
+            Duty::TakingOver { followers, .. } if mine && followers.epoch == placement.epoch => {
+                followers.follow(placement);
+            }
+            Duty::Following(epoch) if *epoch == placement.epoch => {}
+            _ if mine => {
+                self.end_memberships(passes);
+                let followers = Followers::begin(id, placement, &self.journal, links);
+                self.duty = Duty::TakingOver {
+                    followers,
+                    reads: VecDeque::new(),
+                };
+            }
+            _ => self.duty = Duty::Waiting,
+        }
+    }
+
+    /// Applies what a new owner's standbys now hold. Returns whether it is ready to take over,
+    /// and the events of those batches.
+    pub(super) fn commit_tail(
+        &mut self,
+        passes: &Passes,
+        deferred_free: &mut DeferredFree,
+        feeder: &mut Feeder,
+    ) -> (bool, Vec<Found>) {
+        let Duty::TakingOver { followers, .. } = &mut self.duty else {
+            return (false, Vec::new());
+        };
+        let committed = followers.committed(&self.journal);
+        // A copy cannot tell how much the last owner had parsed of a session that ends here.
+        if committed > self.journal.applied() && self.journal.unapplied().any(|(_, it)| it.is_end())
+        {
+            feeder.broadcast(Feed::CutOff(Cause::Order));
+        }
+        let silent = self.silent_peers_that_end();
+        let found = self.commit(committed, passes, deferred_free);
+        // The last owner may have died before it reported them, and End-of-RIB waits only for those that are.
+        for (peer, silence) in silent {
+            if found.iter().any(|&(_, it, _)| it == peer) {
+                feeder.broadcast(Feed::LostInSilence(peer, silence));
+            }
+        }
+        (committed == self.journal.last(), found)
+    }
+
+    /// The peers whose established sessions end in the unapplied tail, and for how long each may have been cut off.
+    fn silent_peers_that_end(&self) -> BTreeMap<IpAddr, Duration> {
+        let ends = (self.journal.unapplied()).filter(|(_, it)| matches!(it, Record::Phase(_)));
+        let replicas =
+            ends.filter_map(|&(id, _)| Some(&self.replicas[self.replicas.position(id)?]));
+        BTreeMap::from_iter(replicas.filter_map(|it| Some((it.peer(), it.possible_silence()?))))
+    }
+
+    /// Carries out an order from the present owner.
+    pub(super) fn obey(
+        &mut self,
+        from: NodeId,
+        order: Order,
+        me: NodeId,
+        placement: &cluster::Slot,
+        passes: &Passes,
+        deferred_free: &mut DeferredFree,
+    ) {
+        let following = matches!(self.duty, Duty::Following(epoch) if epoch == placement.epoch);
+        match order {
+            Order::Resume { committed, tail }
+                if (placement.standbys.iter().chain(&placement.lagging))
+                    .any(|it| it.node == me) =>
+            {
+                self.commit(committed, passes, deferred_free);
+                self.journal.adopt(committed, tail);
+                (self.duty, self.behind) = (Duty::Following(placement.epoch), None);
+            }
+            Order::Base {
+                joiner,
+                committed,
+                sessions,
+                tail,
+            } if placement.joiners.contains(&joiner) => {
+                std::mem::take(&mut self.replicas)
+                    .into_iter()
+                    .for_each(|old| deferred_free.add(old.routes));
+                (self.hold_downs, self.is_damaged) = Default::default();
+                (self.floor, self.lacks_past) = (Floor::default(), Some(joiner));
+                self.apply(sessions, passes, deferred_free);
+                self.journal = Journal::after(committed);
+                self.journal.adopt(committed, tail);
+                (self.duty, self.behind) = (Duty::Following(placement.epoch), None);
+            }
+            Order::Routes {
+                session,
+                shard,
+                is_first,
+                routes,
+            } if following => {
+                if let Some(at) = self.replicas.iter().position(|r| r.source() == session) {
+                    let replica = &mut self.replicas[at];
+                    if is_first {
+                        replica.routes.clear_shard(shard);
+                    }
+                    let added = replica.routes.add_copy(shard, &routes);
+                    added.expect("workers speak one version");
+                }
+            }
+            Order::Append {
+                number,
+                committed,
+                batch,
+            } if following => {
+                self.commit(committed, passes, deferred_free);
+                assert_eq!(number, self.journal.last() + 1, "a channel loses nothing");
+                self.journal.append(batch);
+            }
+            Order::Commit(committed) if following => {
+                _ = self.commit(committed, passes, deferred_free)
+            }
+            Order::Behind(sessions) => {
+                if let Duty::TakingOver { followers, .. } = &mut self.duty {
+                    followers.handle_behind(from, sessions);
+                }
+            }
+            // Meant for an earlier time as a joiner. The owner will know that before our ack.
+            _ => {}
+        }
+    }
+
+    fn commit(
+        &mut self,
+        committed: u64,
+        passes: &Passes,
+        deferred_free: &mut DeferredFree,
+    ) -> Vec<Found> {
+        let mut found = Vec::new();
+        while let Some(batch) = self.journal.next_committed(committed) {
+            found.append(&mut self.apply(batch, passes, deferred_free));
+        }
+        found
+    }
+
+    fn apply(
+        &mut self,
+        batch: Batch,
+        passes: &Passes,
+        deferred_free: &mut DeferredFree,
+    ) -> Vec<Found> {
+        let (number, mut found) = (self.journal.applied(), Vec::new());
+        for (id, record) in batch {
+            match record {
+                Record::Opened { origin, fed, acked } => {
+                    self.replicas.push(Replica::new(id, *origin, fed, acked));
+                }
+                Record::HoldDown(hold) => self.hold_downs.apply(*hold),
+                Record::Floor(index) => self.floor.apply(index),
+                Record::Closed => {
+                    if let Some(closed) = self.replicas.take(id) {
+                        deferred_free.add(closed.routes);
+                    }
+                }
+                Record::Inherited(restarting) => {
+                    let restarting = self.replicas.take(restarting);
+                    match (self.replica(id), restarting) {
+                        (Some(resumed), Some(restarting)) => resumed.inherit(restarting),
+                        (Some(resumed), None) => {
+                            resumed.note_damage(NO_PREDECESSOR);
+                            self.is_damaged = true;
+                        }
+                        (None, _) => {}
+                    }
+                }
+                record => {
+                    let Some(replica) = self.replica(id) else {
+                        continue;
+                    };
+                    let event = Event::of_record(&replica.phase, &record);
+                    found.extend(event.map(|it| (number, replica.peer(), it)));
+                    if let Record::Followed(next) = record {
+                        streams::follow(replica, next, passes);
+                    }
+                    replica.apply(record);
+                    self.is_damaged |= replica.is_damaged;
+                }
+            }
+        }
+        found
+    }
+
+    fn replica(&mut self, id: SessionId) -> Option<&mut Replica> {
+        let Some(replica) = self.replicas.by_id(id) else {
+            report_stray_record();
+            self.is_damaged = true;
+            return None;
+        };
+        replica.count_sleep(self.last_tick);
+        Some(replica)
+    }
+}
+
+#[cold]
+pub(super) fn report_stray_record() {
+    tracing::error!("contained a bug: a journal record names no session");
+}

@@ -1,0 +1,136 @@
+//! A slot's part in [streams](crate::messages::stream): as their members' owner, as a standby, and at a takeover.
+
+use std::collections::BTreeMap;
+
+use rib::Slice;
+
+use super::Slots;
+use super::copy::SlotReplica;
+use super::owner::Owner;
+use crate::messages::stream::{Pass, Place};
+use crate::sessions::journal::{Journal, Record};
+use crate::sessions::passes::{Change, Passes};
+use crate::sessions::session::Replica;
+
+impl Slots {
+    /// Has each member take the passes that the standbys of its slot hold. Returns whether some had no room in TCP.
+    pub(super) fn take_passes(&mut self) -> bool {
+        let (passes, mut scratch) = (&mut self.passes, Vec::new());
+        if let Some(change) = passes.change.take() {
+            let held = |it: &Owner| {
+                (
+                    it.id(),
+                    it.passes_held,
+                    passes.held_by(it.followers.nodes()),
+                )
+            };
+            let due = (self.owned.values().map(held))
+                .filter(|(_, was, is)| was != is || change == Change::End);
+            for (slot, _, held) in Vec::from_iter(due) {
+                let owner = self.owned.get_mut(slot).expect("it was just listed");
+                owner.passes_held = held;
+                owner.sessions.wake_if(|it| it.place().is_some());
+            }
+        }
+        let mut is_full = false;
+        for owner in self.owned.ready_mut() {
+            for session in owner.sessions.ready_mut() {
+                let had = session.replica.written;
+                is_full |= session.follow_stream(passes, owner.passes_held, &mut scratch);
+                self.output.sent_bytes += session.replica.written - had;
+            }
+        }
+        is_full
+    }
+
+    /// Whether some member could go on, now that TCP has sent what it had.
+    pub(super) fn has_passes_to_take(&self) -> bool {
+        self.owned.ready().any(|owner| {
+            (owner.sessions.ready()).any(|it| it.can_take_pass(&self.passes, owner.passes_held))
+        })
+    }
+
+    pub(super) fn drop_unneeded_passes(&mut self) {
+        let mut passes = std::mem::take(&mut self.passes);
+        let owned = self.owned.values().map(|it| &it.journal);
+        let tails =
+            (owned.chain(self.copies.values().map(|it| &it.journal))).flat_map(Journal::unapplied);
+        let joining = tails.filter_map(|(_, record)| match record {
+            Record::Joined(place) => Some(*place),
+            _ => None,
+        });
+        let places = self.summaries(
+            |it| &it.places,
+            |all| {
+                let mut places = Vec::from_iter(all.filter_map(|it| it.place));
+                places.dedup();
+                places
+            },
+        );
+        passes.keep_from(places.flatten().copied().chain(joining));
+        self.passes = passes;
+    }
+}
+
+impl SlotReplica {
+    /// Ends each membership with all the passes that this node holds. It was a standby for every one that was sent (I2).
+    pub(super) fn end_memberships(&mut self, passes: &Passes) {
+        let applied = (self.replicas.iter()).map(|it| (it.id, (it, it.place, it.holds.clone())));
+        let mut all = BTreeMap::from_iter(applied);
+        for (id, record) in self.journal.unapplied() {
+            match (record, all.get_mut(id)) {
+                (Record::Joined(at), Some((_, place, _))) => *place = Some(*at),
+                (Record::Followed(next), Some((_, Some(place), _))) => place.next = *next,
+                (Record::Output { delta, .. }, Some((.., holds))) => holds.apply(delta),
+                (Record::Left(_), Some((_, place, _))) => *place = None,
+                _ => {}
+            }
+        }
+        let mut batch = Vec::new();
+        for (id, (replica, place, holds)) in all {
+            let Some(place) = place else { continue };
+            let rest = passes.after(place).map(|(pass, _)| slices(pass, replica));
+            batch.push((id, Record::Left(rest.collect())));
+            if let Some((last, _)) = passes.after(place).last() {
+                let (pieces, delta) = (Vec::new(), last.holds.since(&holds));
+                batch.push((id, Record::Output { pieces, delta }));
+            }
+        }
+        if !batch.is_empty() {
+            self.journal.append(batch);
+        }
+    }
+}
+
+fn slices(pass: &Pass, replica: &Replica) -> Vec<Slice> {
+    let mut pieces = Vec::new();
+    pass.output.cut_for(replica.peer(), &mut pieces);
+    pieces
+}
+
+/// The passes from `place` on and before `next`, as far as this node has them.
+fn between(passes: &Passes, place: Option<Place>, next: u64) -> impl Iterator<Item = &Pass> {
+    let later = place.into_iter().flat_map(|place| passes.after(place));
+    later.map_while(move |(pass, _)| (pass.header.number < next).then_some(pass))
+}
+
+/// Adds the passes before `next` to a copy's output, as its owner has sent them.
+pub(super) fn follow(replica: &mut Replica, next: u64, passes: &Passes) {
+    let mut pieces = Vec::new();
+    for pass in between(passes, replica.written_to(), next) {
+        pass.output.cut_for(replica.peer(), &mut pieces);
+        replica.take_pass(pass.header.number, pieces.drain(..));
+    }
+}
+
+/// How long a session's slices are of each pass from `place` on and before `next`.
+pub(super) fn lengths(
+    replica: &Replica,
+    (place, next): (Option<Place>, u64),
+    passes: &Passes,
+) -> impl Iterator<Item = u64> {
+    let length = |pass: &Pass| pass.output.cut_for(replica.peer(), &mut Vec::new()) as u64;
+    between(passes, place, next)
+        .map(length)
+        .filter(|&it| it > 0)
+}
