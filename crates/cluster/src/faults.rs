@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Role {
     /// Everything.
     Full,
-    /// It attracts no packets: it holds no door (VIP or ECMP next hop), and announces no route.
-    NoDoors,
+    /// It attracts no packets: it holds no VIP or ECMP next hop, and announces no route.
+    NoVips,
     /// It owns no session either, but still votes, is a standby, and decides its shards.
     NoSessions,
     /// Nobody waits for it. It is still sent its journals and its feed, so its return needs no new copies.
@@ -23,9 +23,9 @@ pub enum Role {
 /// Why a node has less than its full [`Role`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Fault {
-    /// Peers were not heard through its doors, so those are tried elsewhere. It may be the peers' fault.
+    /// Peers were not heard through its VIPs, so those are tried elsewhere. It may be the peers' fault.
     Unheard,
-    /// It reaches the peers, but the router's packets for its doors do not arrive.
+    /// It reaches the peers, but the router's packets for its VIPs do not arrive.
     NoIngress,
     /// It cannot reach the peers of some family, and another node can.
     PeersUnreachable,
@@ -60,7 +60,7 @@ impl Fault {
     /// The least remedy that helps (I15).
     pub fn role(self) -> Role {
         match self {
-            Fault::Unheard | Fault::NoIngress => Role::NoDoors,
+            Fault::Unheard | Fault::NoIngress => Role::NoVips,
             Fault::PeersUnreachable | Fault::NoCarrier => Role::NoSessions,
             Fault::Unresponsive => Role::Suspended,
             Fault::Lagging
@@ -109,7 +109,7 @@ pub enum PeerPath {
     Down,
     /// Likewise, and beyond doubt: the interface has no carrier.
     NoCarrier,
-    /// No probe shows a fault, but peers are not heard through its doors.
+    /// No probe shows a fault, but peers are not heard through its VIPs.
     Unheard,
     /// Like `Down`, and no peer on the link itself answers it either.
     Isolated,
@@ -121,7 +121,7 @@ pub type PeerPaths = [PeerPath; 2];
 /// What else a node knows of its path to the peers in one IP version. Departures are judged by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PathEvidence {
-    /// Whether probes pass the router. None while it has no door, or has never seen one arrive.
+    /// Whether probes pass the router. None while it has no VIP, or has never seen one arrive.
     pub probes_pass: Option<bool>,
     /// A silent peer has lately been heard once this node's ingress had failed over.
     pub failover_helped: bool,

@@ -28,12 +28,12 @@ pub(crate) fn next_moves(map: &Map, balance: Balance) -> Vec<Move> {
     };
     let mut moves = slot_moves(map, &layout, balance);
     moves.extend(shard_moves(map, &layout));
-    let holders: Vec<_> = map.doors.iter().map(|&holder| vec![holder]).collect();
-    let targets = layout.assign(Work::Doors, &holders, Balance::Even);
+    let holders: Vec<_> = map.vips.iter().map(|&holder| vec![holder]).collect();
+    let targets = layout.assign(Work::Vips, &holders, Balance::Even);
     let mut budget = Budget::default();
-    for (door, (&from, to)) in map.doors.iter().zip(targets).enumerate() {
-        if from != to && (budget.take_handover() || !layout.may_do(Work::Doors, from)) {
-            moves.push(Move::Door { door, to });
+    for (vip, (&from, to)) in map.vips.iter().zip(targets).enumerate() {
+        if from != to && (budget.take_handover() || !layout.may_do(Work::Vips, from)) {
+            moves.push(Move::Vip { vip, to });
         }
     }
     moves

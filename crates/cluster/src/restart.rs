@@ -138,7 +138,7 @@ mod tests {
         let record = Record::from_file(Settings {
             text: String::new(),
             nodes: NAMES.map(node).into(),
-            doors: 1,
+            vips: 1,
             timing: Default::default(),
             import_fingerprint: 0,
             history: String::new(),

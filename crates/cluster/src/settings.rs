@@ -15,8 +15,8 @@ pub struct Settings {
     pub text: String,
     /// The nodes.
     pub nodes: Vec<NodeSettings>,
-    /// How many doors there are.
-    pub doors: usize,
+    /// How many VIPs there are.
+    pub vips: usize,
     /// How quickly failures are detected.
     pub timing: Timing,
     /// When this changes, the shards' owners read their paths again.
@@ -76,7 +76,7 @@ pub(crate) type Position = (Option<ClusterId>, Stamp);
 
 /// Orders the records of one cluster. Versions cannot: two generations may each have a version 5, only one confirmed.
 ///
-/// A generation takes a number above all that its founders know, and first saves just that, with the
+/// A generation takes a number above all that its bootstrap nodes know, and first saves just that, with the
 /// rank of the record that it inherited. Its number ranks records only once a majority has saved it,
 /// for then every later generation gets a higher one.
 #[derive(
@@ -91,7 +91,8 @@ pub(crate) struct Stamp {
     /// Rises with each edit.
     pub(crate) edits: u64,
     /// The number of the generation that wrote the record. Zero if `stratus cluster create` did.
-    pub(crate) founded: u64,
+    #[serde(rename = "founded")]
+    pub(crate) bootstrapped: u64,
 }
 
 impl Stamp {
@@ -100,13 +101,13 @@ impl Stamp {
         lists: 1,
         generations: 0,
         edits: 0,
-        founded: 0,
+        bootstrapped: 0,
     };
 
-    /// The first stamp of a generation whose founders know numbers up to `highest`.
+    /// The first stamp of a generation whose bootstrap nodes know numbers up to `highest`.
     pub(crate) fn inherited(self, highest: u64) -> Stamp {
         Stamp {
-            founded: self.founded.max(highest).saturating_add(1),
+            bootstrapped: self.bootstrapped.max(highest).saturating_add(1),
             ..self
         }
     }
@@ -114,7 +115,7 @@ impl Stamp {
     /// The next stamp. The voters must have saved one of this generation.
     pub(crate) fn edited(self) -> Stamp {
         Stamp {
-            generations: self.founded,
+            generations: self.bootstrapped,
             edits: self.edits.saturating_add(1),
             ..self
         }
@@ -135,7 +136,7 @@ impl Stamp {
 
     /// Whether it outranks all that earlier generations may have left on any disk.
     pub(crate) fn is_established(self) -> bool {
-        self.generations == self.founded && !self.is_first()
+        self.generations == self.bootstrapped && !self.is_first()
     }
 
     /// Whether its record may have a change that the other lacks. A generation's number alone is none.

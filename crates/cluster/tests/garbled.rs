@@ -23,7 +23,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
     let settings = Settings {
         text: String::new(),
         nodes: listed,
-        doors: 2,
+        vips: 2,
         timing: Default::default(),
         import_fingerprint: 0,
         history: String::new(),

@@ -47,8 +47,8 @@ pub struct Steering {
     pub gateway_macs: BTreeMap<IpAddr, [u8; 6]>,
     /// Peers that sit on the segment itself.
     pub on_link: Vec<IpNet>,
-    /// Doors besides the service addresses.
-    pub doors: Vec<IpAddr>,
+    /// VIPs besides the service addresses.
+    pub vips: Vec<IpAddr>,
     /// Whether to nudge peers with ICMP after a takeover.
     pub wake_peers: bool,
 }

@@ -120,7 +120,7 @@ pub(crate) fn risk(old: &Config, new: &Config, peers: IpNet) -> Option<&'static 
             "its gateway's MAC is pinned anew",
         ),
         (
-            was.doors.iter().any(|door| !is.doors.contains(door)),
+            was.vips.iter().any(|vip| !is.vips.contains(vip)),
             "the router may still send to a door that goes",
         ),
         (

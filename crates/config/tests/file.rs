@@ -84,23 +84,23 @@ fn an_ingress_address_is_no_nodes_own() {
         "api = '198.18.0.9:7180'",
         "gateways = ['198.18.0.9']",
     ] {
-        let door = if key.is_empty() {
+        let vip = if key.is_empty() {
             "192.0.2.10"
         } else {
             "198.18.0.9"
         };
-        let text = BASE.replace("[[node]]", &format!("doors = ['{door}']\n[[node]]\n{key}"));
+        let text = BASE.replace("[[node]]", &format!("doors = ['{vip}']\n[[node]]\n{key}"));
         let refusal = Config::parse_new(&text).unwrap_err().to_string();
         assert!(refusal.contains("of node n0") && Config::parse(&text).is_ok());
     }
 }
 
 #[test]
-fn routed_steering_needs_a_router_for_every_address_and_no_doors() {
+fn routed_steering_needs_a_router_for_every_address_and_no_vips() {
     let with = |keys: &str| changed("[steering]", &format!("[steering]\n{keys}"));
     let config = with("mode = 'routed'\ngateways = ['192.0.2.1']").unwrap();
     assert_eq!(config.nodes[0].gateways, [ip("192.0.2.1")]);
-    assert_eq!((config.steering.asn, config.doors()), (65000, Vec::new()));
+    assert_eq!((config.steering.asn, config.vips()), (65000, Vec::new()));
     let signed =
         with("mode = 'routed'\ngateways = ['192.0.2.1', '192.0.2.2']\npassword = 'hunter2'")
             .unwrap();

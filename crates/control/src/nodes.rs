@@ -24,7 +24,8 @@ pub struct Cluster {
     pub settled: bool,
     /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
     #[serde(default)]
-    pub duty: String,
+    #[serde(rename = "duty")]
+    pub cluster_mode: String,
     /// A configured node is out of service or has a wrong address, or some sessions lack a standby.
     pub degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.
@@ -73,7 +74,8 @@ pub struct Node {
     /// The groups of prefixes for which it runs the decision process.
     pub shards: usize,
     /// The VIPs or ECMP next hops for which it answers ARP and neighbour discovery.
-    pub doors: usize,
+    #[serde(rename = "doors")]
+    pub vips: usize,
     /// Only in a summary, and only if the node answered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stats: Option<Stats>,
@@ -171,7 +173,7 @@ pub fn describe(status: &Status, map: &Map, wrong_addresses: Vec<WrongAddress>) 
         id: status.cluster.to_string(),
         leader: status.leader.map(|leader| name_of(map, leader)),
         settled: status.settled,
-        duty: map.duty.name().to_owned(),
+        cluster_mode: map.cluster_mode.name().to_owned(),
         degraded: redundancy.degraded,
         failures_tolerated: redundancy.failures_tolerated,
         doubts: redundancy.doubts.clone(),
@@ -196,7 +198,7 @@ pub fn node(map: &Map, id: NodeId) -> Node {
         slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
         standby_slots: standbys.filter(|&node| node == id).count(),
         shards: map.shards.iter().filter(|shard| shard.owner == id).count(),
-        doors: map.doors.iter().filter(|&&holder| holder == id).count(),
+        vips: map.vips.iter().filter(|&&holder| holder == id).count(),
         fault: (map.nodes.get(&id)).and_then(|node| Some(node.fault?.to_string())),
         suspicion: None,
         remedy: remedy(map, id).map(str::to_owned),
@@ -221,10 +223,10 @@ fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
     let is_in_vain = better.peek().is_some() && better.all(|it| map.nodes[&it].draining);
     match map.role(id) {
         Role::Full => None,
-        Role::NoDoors | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
+        Role::NoVips | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
             Some("nothing has moved, as only drained nodes are better off; undrain one")
         }
-        Role::NoDoors => Some("its doors have moved"),
+        Role::NoVips => Some("its doors have moved"),
         Role::NoSessions => Some("its doors and sessions have moved"),
         Role::Suspended => Some("it is suspended, and its work has moved"),
         Role::OutOfService => Some("it is out of service"),

@@ -20,7 +20,7 @@ pub(crate) const LOG_SPACING: Duration = Duration::from_secs(1);
 pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(60);
 
 /// How long a stalled session keeps the way that has worked. Going back costs two timeouts if it fails.
-pub(crate) const DETOUR_TIME: Duration = Duration::from_secs(10);
+pub(crate) const RELAY_TIME: Duration = Duration::from_secs(10);
 
 /// The time between two ticks.
 #[derive(Clone, Copy)]

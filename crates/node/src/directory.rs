@@ -1,6 +1,6 @@
 //! The connections of the whole cluster, as every node knows them.
 //!
-//! Each slot's owner lists its connections to all nodes. That lets a door tell the packets of live
+//! Each slot's owner lists its connections to all nodes. That lets an ingress node tell the packets of live
 //! sessions from a flood, answer a flood of SYNs itself, and count the sessions of a range. Steering
 //! and each group of sessions have a directory of their own.
 
@@ -94,7 +94,7 @@ pub(crate) struct Allowance {
 pub(crate) struct Directory {
     /// By slot. One stays until the slot's next owner replaces it.
     pub(crate) listings: Vec<Arc<Listing>>,
-    /// The key before a slot's listed one, and for how many more ticks a door knows it.
+    /// The key before a slot's listed one, and for how many more ticks an ingress node knows it.
     earlier_keys: BTreeMap<SlotId, (CookieKey, u32)>,
     /// How many addresses of each `[[peer]]` entry have a connection.
     connected: BTreeMap<IpNet, u32>,

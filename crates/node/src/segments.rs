@@ -25,14 +25,14 @@ pub(crate) enum Via {
     Replay,
 }
 
-/// Nothing comes from a peer despite its detours, or only ACKs.
+/// Nothing comes from a peer despite its relays, or only ACKs.
 pub(crate) struct Silence {
     pub(crate) peer: IpAddr,
     /// The MACs and the time of its last frame.
     pub(crate) last: Option<([wire::Mac; 2], std::time::Instant)>,
     /// The agreed one, which may be far shorter than its group's.
     pub(crate) hold_time: std::time::Duration,
-    /// A trial that began any later might not save the session.
+    /// A failover that began any later might not save the session.
     pub(crate) is_expiring: bool,
 }
 
@@ -41,10 +41,10 @@ pub(crate) enum Outbound {
     /// TCP segments, and the TCP-MD5 password to sign them with.
     Segment(tcp::Transmit, Option<Arc<[u8]>>),
     /// The same, for a stalled session. The number counts through its standbys and our own port.
-    Detour(usize, tcp::Transmit, Option<Arc<[u8]>>),
-    /// Word to the doors that this peer's session is stalled.
+    Relay(usize, tcp::Transmit, Option<Arc<[u8]>>),
+    /// Word to the ingress nodes that this peer's session is stalled.
     Stalled(IpAddr),
-    /// Word to its door that the peer stays silent.
+    /// Word to its ingress node that the peer stays silent.
     Silent(Silence),
     /// Word that it has ceased to.
     Answered(IpAddr),
@@ -63,9 +63,9 @@ pub(crate) enum Outbound {
 }
 
 impl Outbound {
-    pub(crate) fn detoured(self, turn: usize) -> Outbound {
+    pub(crate) fn relayed(self, turn: usize) -> Outbound {
         match self {
-            Outbound::Segment(transmit, password) => Outbound::Detour(turn, transmit, password),
+            Outbound::Segment(transmit, password) => Outbound::Relay(turn, transmit, password),
             other => other,
         }
     }

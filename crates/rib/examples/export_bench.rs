@@ -15,8 +15,8 @@ use bgp::{AsPath, Attributes, Dialect, Families, Family, Prefix};
 use config::{Config, Role};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_rib::{
-    BatchWriter, DecisionWriter, ExportRules, Exporter, Holds, LocRib, LogIndex, Pace, Path, Pins,
-    PolicyVersion, Recipient, ShardId, UpdateGroups,
+    AdjRibOut, BatchWriter, DecisionWriter, ExportRules, Exporter, LocRib, LogIndex, Pace, Path,
+    Pins, PolicyVersion, Recipient, ShardId, UpdateGroups,
 };
 use timing::Calls;
 
@@ -50,7 +50,7 @@ struct Sessions {
     /// The sessions take them in turn.
     groups: Vec<Arc<UpdateGroups>>,
     dialect: Dialect,
-    holds: Vec<(IpAddr, Holds)>,
+    adj_rib_out: Vec<(IpAddr, AdjRibOut)>,
 }
 
 impl Sessions {
@@ -72,7 +72,9 @@ impl Sessions {
         Sessions {
             groups: (0..groups).map(update_groups).collect(),
             dialect,
-            holds: (0..count).map(|n| (address(n), Holds::default())).collect(),
+            adj_rib_out: (0..count)
+                .map(|n| (address(n), AdjRibOut::default()))
+                .collect(),
         }
     }
 }
@@ -149,20 +151,24 @@ impl Bench {
         } = self;
         let (mut bytes, mut out, rules) = (0, Vec::new(), ExportRules::default());
         let groups = sessions.groups.iter().cycle();
-        while (sessions.holds.iter()).any(|(_, holds)| holds.reached() < table.changed()) {
+        while (sessions.adj_rib_out.iter())
+            .any(|(_, adj_rib_out)| adj_rib_out.reached() < table.changed())
+        {
             calls.time(|| {
                 exporter.begin_step();
-                for ((_, holds), groups) in sessions.holds.iter().zip(groups.clone()) {
-                    exporter.expect(groups, holds);
+                for ((_, adj_rib_out), groups) in sessions.adj_rib_out.iter().zip(groups.clone()) {
+                    exporter.expect(groups, adj_rib_out);
                 }
-                for ((address, holds), groups) in sessions.holds.iter_mut().zip(groups.clone()) {
+                for ((address, adj_rib_out), groups) in
+                    sessions.adj_rib_out.iter_mut().zip(groups.clone())
+                {
                     let peer = Recipient {
                         address: *address,
                         dialect: &sessions.dialect,
                         groups,
                     };
                     out.clear();
-                    exporter.pull(table, &rules, peer, holds, PACE, &mut out);
+                    exporter.pull(table, &rules, peer, adj_rib_out, PACE, &mut out);
                 }
             });
             bytes += out.iter().map(|slice| slice.end - slice.start).sum::<u32>();
@@ -184,7 +190,11 @@ impl Bench {
     fn tidy(&mut self, sessions: &Sessions, calls: &mut Calls) {
         calls.time(|| self.exporter.trim());
         let mut pins = Pins::new(self.table.changed());
-        for pin in sessions.holds.iter().flat_map(|(_, holds)| holds.pins()) {
+        for pin in sessions
+            .adj_rib_out
+            .iter()
+            .flat_map(|(_, adj_rib_out)| adj_rib_out.pins())
+        {
             pins.add(pin.family, pin.span, pin.index, false);
         }
         calls.time(|| self.table.keep(&pins));

@@ -15,8 +15,8 @@ use bgp::{AsPath, Attributes, Dialect, Families, Family, Prefix};
 use config::{Config, Role};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use stratus_rib::{
-    BatchWriter, DecisionWriter, ExportRules, Exporter, Holds, LocRib, LogIndex, Pace, Path, Pins,
-    PolicyVersion, Pulled, Recipient, ShardId, Span, UpdateGroups,
+    AdjRibOut, BatchWriter, DecisionWriter, ExportRules, Exporter, LocRib, LogIndex, Pace, Path,
+    Pins, PolicyVersion, Pulled, Recipient, ShardId, Span, UpdateGroups,
 };
 use timing::Calls;
 
@@ -38,7 +38,7 @@ struct Bench {
     origins: u32,
     stalled: Vec<LogIndex>,
     /// Where the table stood at the last four calls of `keep`.
-    floors: [LogIndex; 4],
+    low_watermarks: [LogIndex; 4],
     applying: Calls,
     tidying: Calls,
 }
@@ -85,9 +85,9 @@ impl Bench {
     }
 
     fn keep(&mut self) {
-        self.floors.rotate_left(1);
-        self.floors[3] = self.table.changed();
-        let mut pins = Pins::new(self.floors[0]);
+        self.low_watermarks.rotate_left(1);
+        self.low_watermarks[3] = self.table.changed();
+        let mut pins = Pins::new(self.low_watermarks[0]);
         (self.stalled.iter()).for_each(|&it| pins.add(Family::Ipv4, Span::ALL, it, true));
         self.tidying.time(|| self.table.keep(&pins));
         while self.tidying.time(|| self.table.tidy()) {}
@@ -128,7 +128,7 @@ impl Bench {
     }
 
     /// Gives each peer about so many bytes, and returns how many the last one got.
-    fn serve(&self, peers: &mut [Holds], most_bytes: usize, calls: &mut Calls) -> usize {
+    fn serve(&self, peers: &mut [AdjRibOut], most_bytes: usize, calls: &mut Calls) -> usize {
         let dialect = Dialect {
             families: Families::only(Family::Ipv4),
             four_byte_as: true,
@@ -146,12 +146,12 @@ impl Bench {
             ..Pace::AT_ONCE
         };
         let (mut exporter, rules, mut bytes) = (Exporter::default(), ExportRules::default(), 0);
-        for holds in peers {
+        for adj_rib_out in peers {
             let mut out = Vec::new();
             bytes = 0;
             while bytes < most_bytes {
                 exporter.begin_step();
-                let pull = || exporter.pull(&self.table, &rules, peer, holds, pace, &mut out);
+                let pull = || exporter.pull(&self.table, &rules, peer, adj_rib_out, pace, &mut out);
                 if calls.time(pull) == Pulled::UpToDate {
                     break;
                 }
@@ -161,8 +161,8 @@ impl Bench {
         bytes
     }
 
-    fn join(&mut self) -> Vec<Holds> {
-        let (mut peers, mut calls) = (vec![Holds::default(); 75], Calls::default());
+    fn join(&mut self) -> Vec<AdjRibOut> {
+        let (mut peers, mut calls) = (vec![AdjRibOut::default(); 75], Calls::default());
         let bytes = self.serve(&mut peers, usize::MAX, &mut calls);
         calls.report(&format!("75 join, {} kB each", bytes / 1000), PREFIXES);
         peers
@@ -188,7 +188,7 @@ fn main() {
         table: LocRib::default(),
         origins: if case == "one-origin" { 1 } else { 80_000 },
         stalled: Vec::new(),
-        floors: Default::default(),
+        low_watermarks: Default::default(),
         applying: Calls::default(),
         tidying: Calls::default(),
     };

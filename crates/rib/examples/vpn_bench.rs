@@ -19,8 +19,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom, index},
 };
 use stratus_rib::{
-    BatchWriter, DecisionWriter, ExportRules, Exporter, Holds, LocRib, LogIndex, Pace, Path, Pins,
-    PolicyVersion, Recipient, ShardId, UpdateGroups,
+    AdjRibOut, BatchWriter, DecisionWriter, ExportRules, Exporter, LocRib, LogIndex, Pace, Path,
+    Pins, PolicyVersion, Recipient, ShardId, UpdateGroups,
 };
 use timing::Calls;
 
@@ -98,8 +98,8 @@ struct Bench {
     groups: Arc<UpdateGroups>,
     table: LocRib,
     exporter: Exporter,
-    peers: Vec<Holds>,
-    floors: VecDeque<LogIndex>,
+    peers: Vec<AdjRibOut>,
+    low_watermarks: VecDeque<LogIndex>,
     /// Of applying, serving and tidying.
     calls: [Calls; 3],
     sent_bytes: usize,
@@ -107,15 +107,15 @@ struct Bench {
 
 impl Bench {
     fn connect(&mut self, vrfs: &[Vrf]) {
-        self.peers = vec![Holds::default(); SESSIONS];
-        for (pe, holds) in self
+        self.peers = vec![AdjRibOut::default(); SESSIONS];
+        for (pe, adj_rib_out) in self
             .peers
             .iter_mut()
             .enumerate()
             .filter(|it| it.0 % 12 != 11)
         {
             let own = vrfs.iter().filter(|it| it.pe == pe);
-            holds.set_filter(own.map(|it| it.target()..=it.target()).collect(), true);
+            adj_rib_out.set_filter(own.map(|it| it.target()..=it.target()).collect(), true);
         }
     }
 
@@ -135,13 +135,13 @@ impl Bench {
         while (self.peers.iter()).any(|it| it.reached() < self.table.changed()) {
             self.calls[1].time(|| {
                 self.exporter.begin_step();
-                for (pe, holds) in self.peers.iter_mut().enumerate() {
+                for (pe, adj_rib_out) in self.peers.iter_mut().enumerate() {
                     let peer = Recipient {
                         address: address(pe).into(),
                         dialect: &self.dialect,
                         groups: &self.groups,
                     };
-                    (self.exporter).pull(&self.table, &rules, peer, holds, PACE, &mut out);
+                    (self.exporter).pull(&self.table, &rules, peer, adj_rib_out, PACE, &mut out);
                     (out.drain(..)).for_each(|it| self.sent_bytes += (it.end - it.start) as usize);
                 }
             });
@@ -149,8 +149,8 @@ impl Bench {
     }
 
     fn tidy(&mut self) {
-        self.floors.push_back(self.table.changed());
-        let pins = Pins::new(self.floors.pop_front().expect("there are several"));
+        self.low_watermarks.push_back(self.table.changed());
+        let pins = Pins::new(self.low_watermarks.pop_front().expect("there are several"));
         self.calls[2].time(|| {
             (
                 self.exporter.trim(),
@@ -204,7 +204,7 @@ fn main() {
         table: LocRib::default(),
         exporter: Exporter::default(),
         peers: Vec::new(),
-        floors: [LogIndex(0); KEPT_ROUNDS].into(),
+        low_watermarks: [LogIndex(0); KEPT_ROUNDS].into(),
         calls: Default::default(),
         sent_bytes: 0,
     };

@@ -9,7 +9,7 @@ use bgp::{AsPath, Attributes, Decoder, Dialect, Families, Family, Message, Nlri,
 use config::{Config, Role};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use stratus_rib::{
-    AdjIn, ExportRules, Exporter, Holds, LocRib, LogIndex, Pace, Pins, Pulled, Recipient,
+    AdjIn, AdjRibOut, ExportRules, Exporter, LocRib, LogIndex, Pace, Pins, Pulled, Recipient,
     RouteWriter, SessionId, ShardId, Shards, Source, UpdateGroups,
 };
 
@@ -75,7 +75,7 @@ struct Node {
     shards: Shards,
     table: LocRib,
     exporter: Exporter,
-    peers: [(IpAddr, Arc<UpdateGroups>, Holds); 2],
+    peers: [(IpAddr, Arc<UpdateGroups>, AdjRibOut); 2],
     counts: Counts,
     sent_bytes: usize,
 }
@@ -108,7 +108,7 @@ impl Node {
                 (
                     address,
                     UpdateGroups::new(&config, group, &dialect),
-                    Holds::default(),
+                    AdjRibOut::default(),
                 )
             });
         Node {
@@ -188,7 +188,7 @@ impl Node {
             }
         }
         let (rules, mut out) = (ExportRules::default(), Vec::with_capacity(100));
-        for (address, groups, holds) in &mut self.peers {
+        for (address, groups, adj_rib_out) in &mut self.peers {
             let peer = Recipient {
                 address: *address,
                 dialect: &self.dialect,
@@ -196,8 +196,14 @@ impl Node {
             };
             let mut pull = || {
                 self.exporter.begin_step();
-                self.exporter
-                    .pull(&self.table, &rules, peer, holds, Pace::AT_ONCE, &mut out)
+                self.exporter.pull(
+                    &self.table,
+                    &rules,
+                    peer,
+                    adj_rib_out,
+                    Pace::AT_ONCE,
+                    &mut out,
+                )
             };
             while self.counts.of(Exporting, &mut pull) != Pulled::UpToDate {}
         }

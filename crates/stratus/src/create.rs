@@ -242,7 +242,7 @@ fn require_unserved(config: &Config, name: &str) -> anyhow::Result<()> {
     let segment = config
         .node(name)
         .and_then(|it| Segment::open(&it.interface).ok());
-    match segment.and_then(|it| it.hear_announcement(&config.doors())) {
+    match segment.and_then(|it| it.hear_announcement(&config.vips())) {
         None => Ok(()),
         Some((address, mac)) => bail!(
             "{mac} is serving {address}, and a second cluster would end its sessions; stop that \

@@ -71,11 +71,11 @@ pub(crate) fn served_address(
     config: &Config,
     interface: &str,
 ) -> impl Fn() -> Option<IpAddr> + use<> {
-    let (doors, addresses) = (config.doors(), config.router.addresses.clone());
+    let (vips, addresses) = (config.vips(), config.router.addresses.clone());
     let (mode, interface) = (config.steering.mode, interface.to_owned());
     move || match mode {
         Mode::Routed => first_to_answer(&addresses),
-        _ => Some(Segment::open(&interface).ok()?.hear_announcement(&doors)?.0),
+        _ => Some(Segment::open(&interface).ok()?.hear_announcement(&vips)?.0),
     }
 }
 

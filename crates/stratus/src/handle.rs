@@ -191,8 +191,8 @@ impl Handle {
 
     /// Whether this node has [proved](Member::prove) itself current as of this call.
     pub(crate) async fn prove(&self) -> Result<bool, NoAnswer> {
-        let proof = self.await_ticket(ANSWER_TIMEOUT, Member::prove);
-        Ok(proof.await?.is_ok())
+        let read_index = self.await_ticket(ANSWER_TIMEOUT, Member::prove);
+        Ok(read_index.await?.is_ok())
     }
 
     async fn await_ticket(

@@ -222,7 +222,11 @@ pub(crate) async fn leave(handle: &Handle) {
         let Ok(status) = handle.status().await else {
             continue;
         };
-        if status.map.as_ref().is_some_and(|it| it.duty.speaks()) {
+        if status
+            .map
+            .as_ref()
+            .is_some_and(|it| it.cluster_mode.speaks())
+        {
             last_spoke = Some(Instant::now());
         }
         if (status.map.as_ref()).is_some_and(|it| is_of_no_use(it, asked, last_spoke)) {
@@ -270,9 +274,9 @@ pub(crate) async fn leave(handle: &Handle) {
 
 /// The cluster that has been given the sessions may still have to ask whether that is so.
 fn is_of_no_use(map: &cluster::Map, asked: Instant, last_spoke: Option<Instant>) -> bool {
-    match map.duty {
-        cluster::Duty::Shadow => true,
-        cluster::Duty::Released(_) => {
+    match map.cluster_mode {
+        cluster::ClusterMode::Shadow => true,
+        cluster::ClusterMode::Released(_) => {
             let released = last_spoke.or(map.has_sessions().then_some(asked));
             released.is_none_or(|it| it.elapsed() >= crate::upgrade::FORGET_AFTER)
         }

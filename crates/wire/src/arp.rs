@@ -33,12 +33,12 @@ pub(crate) fn request_from_alias(from: Mac, target: Ipv4Addr) -> Frame {
     broadcast_request(from, Ipv4Addr::new(169, 254, 1 + (a ^ b) % 127, c), target)
 }
 
-pub(crate) fn announcement(from: Mac, door: Ipv4Addr) -> Frame {
-    broadcast_request(from, door, door)
+pub(crate) fn announcement(from: Mac, vip: Ipv4Addr) -> Frame {
+    broadcast_request(from, vip, vip)
 }
 
-pub(crate) fn answer(hop: Hop, door: Ipv4Addr, asker: Ipv4Addr) -> Frame {
-    message(hop, REPLY, door, hop.to, asker)
+pub(crate) fn answer(hop: Hop, vip: Ipv4Addr, asker: Ipv4Addr) -> Frame {
+    message(hop, REPLY, vip, hop.to, asker)
 }
 
 fn broadcast_request(from: Mac, sender: Ipv4Addr, target: Ipv4Addr) -> Frame {

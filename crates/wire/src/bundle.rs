@@ -1,12 +1,12 @@
-//! Frames on their way from a door to another node.
+//! Frames on their way from an ingress node to another node.
 //!
-//! A frame costs the kernel about the same however short it is, and nearly all that a door forwards
+//! A frame costs the kernel about the same however short it is, and nearly all that an ingress node forwards
 //! are bare ACKs. So short frames for one node travel together in a *bundle*: an Ethernet frame
 //! that holds each of them whole, behind one byte of length. A long frame, or a short one that is
 //! alone, only gets new MACs. Either way the IP header is untouched, so TTL 1 and GTSM work, and
 //! the source is this node, so the receiver can tell that it was forwarded.
 //!
-//! No card checks what is in a bundle, so each segment in it has a finished checksum for its owner to check.
+//! No NIC checks what is in a bundle, so each segment in it has a finished checksum for its owner to check.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -109,7 +109,7 @@ pub fn unbundle(frame: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
 mod tests {
     use super::*;
 
-    const DOOR: Mac = Mac([2; 6]);
+    const VIP: Mac = Mac([2; 6]);
     const HEAD_BYTES: usize = 22;
 
     #[test]
@@ -117,7 +117,7 @@ mod tests {
         let nodes = [Mac([4; 6]), Mac([6; 6])];
         let length = |mark| if mark % 70 == 0 { 256 } else { 64 };
         let frames: Vec<Vec<u8>> = (1..=200).map(|mark| vec![mark; length(mark)]).collect();
-        let mut bundler = Bundler::new(DOOR, 1500);
+        let mut bundler = Bundler::new(VIP, 1500);
         for (frame, &to) in frames.iter().zip(nodes.iter().cycle()) {
             bundler.push(frame, to);
         }
@@ -127,7 +127,7 @@ mod tests {
         for (first, node) in nodes.into_iter().enumerate() {
             let mut got = Vec::new();
             for frame in sent.iter().filter(|frame| frame[10..16] == node.0) {
-                assert!(frame.len() <= HEAD_BYTES + 2 + 1500 && frame[16..22] == DOOR.0);
+                assert!(frame.len() <= HEAD_BYTES + 2 + 1500 && frame[16..22] == VIP.0);
                 match unbundle(frame) {
                     Some(inner) => got.extend(inner.map(|frame| &frame[HEAD_BYTES..])),
                     None => got.push(&frame[HEAD_BYTES..]),
@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     fn a_bundle_that_is_cut_short_or_padded_yields_only_whole_frames() {
-        let mut bundler = Bundler::new(DOOR, 1500);
+        let mut bundler = Bundler::new(VIP, 1500);
         (1..=2).for_each(|mark| bundler.push(&[mark; 64], Mac([4; 6])));
         let mut bundle = bundler.poll_frame().unwrap().to_vec();
         assert_eq!(unbundle(&bundle[..bundle.len() - 1]).unwrap().count(), 1);

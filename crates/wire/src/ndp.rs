@@ -73,27 +73,27 @@ pub(crate) fn probe(from: Mac, target: Ipv6Addr) -> Frame {
     )
 }
 
-pub(crate) fn announcement(from: Mac, door: Ipv6Addr) -> Frame {
-    advertisement(to_group(from, ALL_NODES), door, ALL_NODES, OVERRIDE)
+pub(crate) fn announcement(from: Mac, vip: Ipv6Addr) -> Frame {
+    advertisement(to_group(from, ALL_NODES), vip, ALL_NODES, OVERRIDE)
 }
 
-pub(crate) fn answer(hop: Hop, door: Ipv6Addr, asker: Ipv6Addr) -> Frame {
+pub(crate) fn answer(hop: Hop, vip: Ipv6Addr, asker: Ipv6Addr) -> Frame {
     // Duplicate address detection asks from no address, and is answered to everybody.
     if asker.is_unspecified() {
-        announcement(hop.from, door)
+        announcement(hop.from, vip)
     } else {
-        advertisement(hop, door, asker, SOLICITED | OVERRIDE)
+        advertisement(hop, vip, asker, SOLICITED | OVERRIDE)
     }
 }
 
-fn advertisement(hop: Hop, door: Ipv6Addr, to: Ipv6Addr, flags: u8) -> Frame {
+fn advertisement(hop: Hop, vip: Ipv6Addr, to: Ipv6Addr, flags: u8) -> Frame {
     let parts: [&[u8]; 4] = [
         &[ADVERTISEMENT, 0, 0, 0, flags, 0, 0, 0],
-        &door.octets(),
+        &vip.octets(),
         &[TARGET_MAC, 1],
         &hop.from.0,
     ];
-    icmp::frame(hop, door.into(), to.into(), &parts)
+    icmp::frame(hop, vip.into(), to.into(), &parts)
 }
 
 /// RFC 2464, section 7.

@@ -11,12 +11,12 @@ use ipnet::IpNet;
 use tcp::Transmit;
 
 use crate::batch::Outgoing;
-use crate::doors::Doors;
 use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
 use crate::icmp::{self, TooBig};
 use crate::ip::{self, Datagram};
 use crate::neighbours::{Discovery, GatewayEvent, GatewayState, Neighbours};
 use crate::segment::{Packet, Segments};
+use crate::vips::Vips;
 use crate::{arp, ndp, probe};
 
 const MAX_ANSWERS: usize = 512;
@@ -68,20 +68,20 @@ pub struct Port {
     /// In each IP version, the service address that was last given up. Its connections have yet to close.
     former: Vec<IpAddr>,
     neighbours: Neighbours,
-    doors: Doors,
+    vips: Vips,
     in_doubt: bool,
     answers: VecDeque<Frame>,
 }
 
 impl Port {
-    /// A port that holds no doors.
+    /// A port that holds no VIPs.
     pub fn new(layout: Layout) -> Self {
         let mut port = Self {
             mac: layout.mac,
             addresses: Vec::new(),
             former: Vec::new(),
             neighbours: Neighbours::default(),
-            doors: Doors::default(),
+            vips: Vips::default(),
             in_doubt: false,
             answers: VecDeque::new(),
         };
@@ -89,11 +89,11 @@ impl Port {
         port
     }
 
-    /// Takes a new configuration. Neighbours that remain are kept, and so are doors unless the MAC changes.
+    /// Takes a new configuration. Neighbours that remain are kept, and so are VIPs unless the MAC changes.
     pub fn set_layout(&mut self, layout: Layout) {
         if std::mem::replace(&mut self.mac, layout.mac) != layout.mac {
-            // Routers learn the new MAC from the announcements that begin when doors are held again.
-            self.doors = Doors::default();
+            // Routers learn the new MAC from the announcements that begin when VIPs are held again.
+            self.vips = Vips::default();
             self.answers.clear();
         }
         for &old in (self.addresses.iter()).filter(|it| !layout.addresses.contains(it)) {
@@ -175,16 +175,16 @@ impl Port {
     }
 
     /// Answers for and announces exactly these addresses from now on.
-    pub fn hold_doors(&mut self, doors: Vec<IpAddr>, now: Instant) {
-        if self.doors.hold(&doors, now) {
+    pub fn hold_vips(&mut self, vips: Vec<IpAddr>, now: Instant) {
+        if self.vips.hold(&vips, now) {
             // An answer that left late would steal the traffic from the new holder.
             self.answers.clear();
         }
     }
 
-    /// Says whether our doors may have moved without our knowledge. If so, their announcements are
+    /// Says whether our VIPs may have moved without our knowledge. If so, their announcements are
     /// not repeated.
-    pub fn doubt_doors(&mut self, in_doubt: bool) {
+    pub fn doubt_vips(&mut self, in_doubt: bool) {
         self.in_doubt = in_doubt;
     }
 
@@ -237,7 +237,7 @@ impl Port {
             self.handle_discovery(discovery, now);
         } else if for_us && let Some(report) = icmp::parse_too_big(&datagram) {
             return Some(Inbound::TooBig(report));
-        } else if (for_us || self.doors.holds(dst)) && self.answers.len() < MAX_ANSWERS_FOR_ECHO {
+        } else if (for_us || self.vips.holds(dst)) && self.answers.len() < MAX_ANSWERS_FOR_ECHO {
             self.answers
                 .extend(icmp::echo_reply(&datagram, self.hop_to(from)));
         }
@@ -246,16 +246,16 @@ impl Port {
 
     fn handle_discovery(&mut self, heard: Discovery, now: Instant) {
         self.neighbours.learn(heard, now);
-        // An announcement is a question about oneself. Its sender may be the door's new holder.
+        // An announcement is a question about oneself. Its sender may be the VIP's new holder.
         let Some(target) = heard.asks_for.filter(|target| *target != heard.address) else {
             return;
         };
-        let is_ours = self.doors.holds(target) || target == ndp::link_local(self.mac);
+        let is_ours = self.vips.holds(target) || target == ndp::link_local(self.mac);
         if is_ours && self.answers.len() < MAX_ANSWERS {
             let hop = self.hop_to(heard.mac);
             self.answers.extend(match (target, heard.address) {
-                (IpAddr::V4(door), IpAddr::V4(asker)) => Some(arp::answer(hop, door, asker)),
-                (IpAddr::V6(door), IpAddr::V6(asker)) => Some(ndp::answer(hop, door, asker)),
+                (IpAddr::V4(vip), IpAddr::V4(asker)) => Some(arp::answer(hop, vip, asker)),
+                (IpAddr::V6(vip), IpAddr::V6(asker)) => Some(ndp::answer(hop, vip, asker)),
                 _ => None,
             });
         }
@@ -442,10 +442,10 @@ impl Port {
 
     /// The next frame that the port sends of its own accord.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        if let Some(door) = self.doors.poll_announcement(self.in_doubt, now) {
-            return Some(match door {
-                IpAddr::V4(door) => arp::announcement(self.mac, door),
-                IpAddr::V6(door) => ndp::announcement(self.mac, door),
+        if let Some(vip) = self.vips.poll_announcement(self.in_doubt, now) {
+            return Some(match vip {
+                IpAddr::V4(vip) => arp::announcement(self.mac, vip),
+                IpAddr::V6(vip) => ndp::announcement(self.mac, vip),
             });
         }
         self.poll_question(now).or_else(|| self.answers.pop_front())
@@ -477,7 +477,7 @@ impl Port {
 
     /// When [`Self::poll_frame`] must next be called, given that it has just returned `None`.
     pub fn deadline(&self) -> Option<Instant> {
-        self.doors
+        self.vips
             .deadline()
             .into_iter()
             .chain(self.neighbours.deadline())

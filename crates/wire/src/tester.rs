@@ -1,6 +1,6 @@
 //! The frames with which a node tries out its segment, before a failure does.
 //!
-//! Each is one that the cluster depends on: a question for a neighbour, an announcement of a door, a
+//! Each is one that the cluster depends on: a question for a neighbour, an announcement of a VIP, a
 //! packet that is handed on under its sender's address, and a bundle. A running node ignores the last two.
 
 use std::net::IpAddr;
@@ -46,24 +46,24 @@ impl Tester {
         }
     }
 
-    /// Tells the segment that `door` is here.
-    pub fn announcement(&self, door: IpAddr) -> Frame {
-        match door {
-            IpAddr::V4(door) => arp::announcement(self.mac, door),
-            IpAddr::V6(door) => ndp::announcement(self.mac, door),
+    /// Tells the segment that `vip` is here.
+    pub fn announcement(&self, vip: IpAddr) -> Frame {
+        match vip {
+            IpAddr::V4(vip) => arp::announcement(self.mac, vip),
+            IpAddr::V6(vip) => ndp::announcement(self.mac, vip),
         }
     }
 
-    /// A ping, whose answer goes to wherever the gateway believes `door` to be.
-    pub fn ping(&self, door: IpAddr, (gateway, mac): (IpAddr, Mac)) -> Frame {
-        let kind = if door.is_ipv4() {
+    /// A ping, whose answer goes to wherever the gateway believes `vip` to be.
+    pub fn ping(&self, vip: IpAddr, (gateway, mac): (IpAddr, Mac)) -> Frame {
+        let kind = if vip.is_ipv4() {
             icmp::V4_ECHO
         } else {
             icmp::V6_ECHO
         };
         icmp::frame(
             self.hop(mac),
-            door,
+            vip,
             gateway,
             &[&[kind, 0, 0, 0, 0, 0, 0, 0], &self.mark],
         )

@@ -89,16 +89,16 @@ fn packet<'a>(port: &mut Port, frame: &'a [u8]) -> Option<Packet<'a>> {
 /// A router that has heard `NODE` announce the service addresses.
 fn informed_router(now: Instant) -> Port {
     let (mut holder, mut router) = (node(NODE), router());
-    holder.hold_doors(service(), now);
+    holder.hold_vips(service(), now);
     deliver(&drain(&mut holder, now), &mut router, now);
     router
 }
 
 #[test]
-fn a_node_without_doors_finds_its_gateways_and_claims_nothing() {
+fn a_node_without_vips_finds_its_gateways_and_claims_nothing() {
     let now = Instant::now();
     let (mut node, mut router) = (node(NODE), router());
-    router.hold_doors(gateways(), now);
+    router.hold_vips(gateways(), now);
     let _announcements = drain(&mut router, now);
     deliver(&drain(&mut node, now), &mut router, now);
     let later = now + Duration::from_millis(1);
@@ -116,21 +116,21 @@ fn a_node_without_doors_finds_its_gateways_and_claims_nothing() {
 }
 
 #[test]
-fn only_the_present_holder_of_a_door_answers_for_it() {
+fn only_the_present_holder_of_a_vip_answers_for_it() {
     let now = Instant::now();
     let (mut node, questions) = (node(NODE), drain(&mut router(), now));
-    node.hold_doors(service(), now);
+    node.hold_vips(service(), now);
     drain(&mut node, now);
     deliver(&questions, &mut node, now);
     assert_eq!(drain(&mut node, now).len(), 2);
     deliver(&questions, &mut node, now);
-    node.hold_doors(Vec::new(), now);
+    node.hold_vips(Vec::new(), now);
     deliver(&questions, &mut node, now);
     assert_eq!(drain(&mut node, now).len(), 0);
 }
 
 #[test]
-fn a_door_is_announced_in_a_burst_and_then_steadily() {
+fn a_vip_is_announced_in_a_burst_and_then_steadily() {
     let start = Instant::now();
     let mut node = Port::new(Layout {
         mac: NODE,
@@ -141,7 +141,7 @@ fn a_door_is_announced_in_a_burst_and_then_steadily() {
     let mut times_ms = Vec::new();
     for _ in 0..9 {
         let now = node.deadline().unwrap_or(start);
-        node.hold_doors(vec![service()[0]], now);
+        node.hold_vips(vec![service()[0]], now);
         times_ms.extend(
             drain(&mut node, now)
                 .iter()
@@ -152,7 +152,7 @@ fn a_door_is_announced_in_a_burst_and_then_steadily() {
 }
 
 #[test]
-fn a_holder_in_doubt_announces_a_new_door_but_does_not_repeat_it() {
+fn a_holder_in_doubt_announces_a_new_vip_but_does_not_repeat_it() {
     let start = Instant::now();
     let mut port = Port::new(Layout {
         mac: Mac([2; 6]),
@@ -160,9 +160,9 @@ fn a_holder_in_doubt_announces_a_new_door_but_does_not_repeat_it() {
         gateways: Vec::new(),
         on_link: Vec::new(),
     });
-    port.hold_doors(vec![service()[0]], start);
+    port.hold_vips(vec![service()[0]], start);
     let speaks_at = |&ms: &u64| {
-        port.doubt_doors(ms < 1000);
+        port.doubt_vips(ms < 1000);
         !drain(&mut port, start + Duration::from_millis(ms)).is_empty()
     };
     let times_ms: Vec<_> = (0..1400).filter(speaks_at).collect();
@@ -192,7 +192,7 @@ fn a_frame_that_is_handed_on_arrives_unchanged() {
     }
 }
 
-/// The door's card has vouched for these frames, and no card looks into a bundle.
+/// The VIP's NIC has vouched for these frames, and no NIC looks into a bundle.
 #[test]
 fn a_segment_that_is_damaged_in_a_bundle_is_refused() {
     let now = Instant::now();
@@ -252,7 +252,7 @@ fn a_bundle_makes_no_bad_segment_good_and_no_good_one_bad() {
             };
             assert_eq!(sum, Ok(tcp.checksum()));
             assert!(packet(&mut node(NODE), &good).unwrap().verify(key));
-            // No card vouches for this one.
+            // No NIC vouches for this one.
             let mut bad = good.clone();
             bad[last] ^= 1;
             assert_eq!(bundled(&bad), bad);
@@ -336,7 +336,7 @@ fn pings() -> [Vec<u8>; 2] {
 fn too_big_reports() -> [Vec<u8>; 2] {
     let now = Instant::now();
     let (mut node, mut router) = (node(NODE), router());
-    router.hold_doors(gateways(), now);
+    router.hold_vips(gateways(), now);
     deliver(&drain(&mut router, now), &mut node, now);
     let quotes = [0, 1].map(|i| {
         send(
@@ -416,7 +416,7 @@ fn too_big_names_the_connection_and_the_segment() {
 fn specimens() -> Vec<Vec<u8>> {
     let now = Instant::now();
     let mut router = informed_router(now);
-    router.hold_doors(gateways(), now);
+    router.hold_vips(gateways(), now);
     let mut frames = drain(&mut router, now + Duration::from_secs(60));
     for (ours, theirs) in service().into_iter().zip(gateways()) {
         frames.extend(send(
@@ -446,7 +446,7 @@ proptest! {
         }
         frame.truncate(keep);
         let (mut node, now) = (node(NODE), Instant::now());
-        node.hold_doors(service(), now);
+        node.hold_vips(service(), now);
         if let Some(Inbound::Tcp(packet)) = node.receive(&frame, now) {
             packet.verify(Some(b"key"));
         }

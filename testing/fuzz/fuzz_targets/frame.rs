@@ -35,7 +35,7 @@ fn receive(frame: &[u8]) {
         on_link: both(3).into_iter().map(Into::into).collect(),
     });
     let now = Instant::now();
-    port.hold_doors(both(1), now);
+    port.hold_vips(both(1), now);
     if let Some(Inbound::Tcp(packet)) = port.receive(frame, now) {
         packet.verify(None);
         packet.verify(Some(b"key"));

@@ -222,7 +222,7 @@ pub(crate) struct Plan {
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
     /// The router's next hops.
-    pub(crate) doors: Vec<Ipv4Addr>,
+    pub(crate) vips: Vec<Ipv4Addr>,
     pub(crate) wake_peers: bool,
     pub(crate) latency: Duration,
     pub(crate) peers: Vec<Profile>,
@@ -246,7 +246,7 @@ impl Plan {
         // Minutes pass in such a run, and each node's idle ticks cost time.
         let is_long = seed >= LONG_SEEDS;
         let nodes = if is_long && nodes > 5 { 3 } else { nodes };
-        let doors = match routed || dice.percent(50) {
+        let vips = match routed || dice.percent(50) {
             true => vec![SERVICE],
             false => (101..104).map(|n| Ipv4Addr::new(198, 18, 0, n)).collect(),
         };
@@ -276,7 +276,7 @@ impl Plan {
             deferral_time: has(Feature::Outages).then(|| seconds(dice.pick(&[30, 45]))),
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
-            doors,
+            vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
             peers: peers.map(|n| Profile::draw(n, sources, dice)).collect(),
@@ -356,7 +356,7 @@ impl Plan {
         }
     }
 
-    /// No feature, one door, and four peers that call: two sources and two clients that listen.
+    /// No feature, one VIP, and four peers that call: two sources and two clients that listen.
     #[cfg(test)]
     pub(crate) fn plain(nodes: usize) -> Self {
         use clap::ValueEnum;
@@ -379,7 +379,7 @@ impl Plan {
             nodes,
             threads: vec![1],
             zones: None,
-            doors: vec![SERVICE],
+            vips: vec![SERVICE],
             wake_peers: true,
             latency: micros(100),
             peers: (0..4).map(peer).collect(),
@@ -413,7 +413,7 @@ impl Plan {
     /// The text of one of the revisions.
     pub(crate) fn configuration(&self, number: usize) -> String {
         let revision = &self.revisions[number];
-        let doors = self.list(self.doors.strip_prefix(&[SERVICE]).unwrap_or(&self.doors));
+        let vips = self.list(self.vips.strip_prefix(&[SERVICE]).unwrap_or(&self.vips));
         let [addresses, gateways] = [SERVICE, router::ADDRESS].map(|one| self.list(&[one]));
         let disabled = (revision.disabled.as_ref()).map_or(String::new(), |(peer, message)| {
             let peer = self.peers[*peer].end();
@@ -435,7 +435,7 @@ impl Plan {
              router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{deferral} }}\n\
              policy.in.default = 'accept'\npolicy.in.term = [{import}]\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
-             gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n",
+             gateways = {gateways}\ndoors = {vips}\nwake_peers = {}\n",
             self.wake_peers,
         );
         let mut line = |line: String| _ = writeln!(text, "{line}");

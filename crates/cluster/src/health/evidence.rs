@@ -47,7 +47,7 @@ pub(crate) struct Evidence {
     /// Two workers have lately been behind the log at the same time.
     pub(crate) is_overloaded: bool,
     /// Under `routed` steering there are none.
-    pub(crate) has_doors: bool,
+    pub(crate) has_vips: bool,
     /// Since a node was last taken out for anything but its death.
     pub(crate) since_removal: Duration,
 }

@@ -44,7 +44,7 @@ pub(crate) enum Remedy {
     Restore(NodeId),
     /// Bring a node into service.
     Admit(NodeId),
-    /// Move a node's doors, or its doors and sessions, and leave it in service.
+    /// Move a node's VIPs, or its VIPs and sessions, and leave it in service.
     Limit(NodeId, Fault),
     TakeOut(NodeId, Fault),
     /// Stop leading.

@@ -17,7 +17,7 @@ pub(super) struct Finding {
     pub(super) overdue: Option<Duration>,
 }
 
-/// The worst fault of a node's paths for which moving its doors or sessions would help.
+/// The worst fault of a node's paths for which moving its VIPs or sessions would help.
 pub(super) fn compare(evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
     let versions = 0..evidence.nodes[&id].paths.len();
     let findings = versions.filter_map(|ip| compare_in(ip, evidence, id, timing));
@@ -31,11 +31,10 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
     let better = evidence.in_service().filter(|&(other_id, other)| {
         // Any peer can raise a suspicion, which must not keep packets where they are known to be lost.
         let is_no_worse = |ip: usize| proven_role(other, ip) <= proven_role(node, ip);
-        // Suspected doors are tried in turn, or some peers could prevent another's trial by accusing
+        // Suspected VIPs are tried in turn, or some peers could prevent another's trial by accusing
         // all other nodes. Racks give way by themselves.
-        let is_less_suspect = suspected_for(other).is_none_or(|it| {
-            evidence.has_doors && (Some(it), other_id) < (suspected_for(node), id)
-        });
+        let is_less_suspect = suspected_for(other)
+            .is_none_or(|it| evidence.has_vips && (Some(it), other_id) < (suspected_for(node), id));
         other.is_responsive(timing)
             && other.is_working()
             && is_better(other, ip, path)
@@ -51,11 +50,11 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
     };
     // A peer that is not heard has no time to lose, whatever other peers have accused.
     let wait = match evidence.is_most(sharing.count()) && fault != Fault::Unheard {
-        // The sessions that still work would all crowd onto a few nodes. With only the doors there,
+        // The sessions that still work would all crowd onto a few nodes. With only the VIPs there,
         // those can hear and send for the others.
         true if fault.role() == Role::NoSessions && node.paths.iter().any(is_useful) => {
             let has_sessions = evidence.answers(ip) != Answers::NotAsked;
-            fault = (evidence.has_doors && has_sessions).then_some(Fault::NoIngress)?;
+            fault = (evidence.has_vips && has_sessions).then_some(Fault::NoIngress)?;
             RECENT
         }
         // The ports of a switch that has rebooted do not all come up at once.

@@ -1,7 +1,7 @@
 //! Moving slots off a node that has much more to do than the others.
 //!
 //! A hash spreads addresses, but it knows nothing of full tables, and every hash has spacings at which
-//! it bunches. So the leader gives slots new homes by what the log has been told of them.
+//! it bunches. So the leader gives slots new preferred nodes by what the log has been told of them.
 //!
 //! Load is counted in sessions and routes, which last. Traffic does not: by the time that a slot has
 //! been copied, the burst that it moved for is over, and the copying has only added to it.
@@ -36,10 +36,13 @@ impl Balancer {
         self.next_look = now + CALM_AFTER;
         let before = std::mem::replace(&mut self.last_seen, loads(state));
         is_steady(&before, &self.last_seen).then_some(())?;
-        let homes = new_homes(self.last_seen.clone());
-        let is_due =
-            !homes.is_empty() && state.has_room_for(&homes) && placement::is_settled(&state.map);
-        let moves = homes.into_iter().map(|(slot, to)| Move::Home { slot, to });
+        let preferred_nodes = new_preferred_nodes(self.last_seen.clone());
+        let is_due = !preferred_nodes.is_empty()
+            && state.has_room_for(&preferred_nodes)
+            && placement::is_settled(&state.map);
+        let moves = preferred_nodes
+            .into_iter()
+            .map(|(slot, to)| Move::PreferredNode { slot, to });
         is_due.then(|| Command::Move(moves.collect()))
     }
 }
@@ -74,13 +77,13 @@ fn is_steady(before: &Loads, now: &Loads) -> bool {
 }
 
 /// Relieves the busiest node if it is a half over its share, until it is at that share.
-fn new_homes(mut loads: Loads) -> Vec<(SlotId, NodeId)> {
+fn new_preferred_nodes(mut loads: Loads) -> Vec<(SlotId, NodeId)> {
     let share = loads.values().map(|it| total(it)).sum::<u64>() / loads.len().max(1) as u64;
     let busiest = loads.iter().max_by_key(|(_, it)| beside_heaviest(it));
     let busiest = busiest.filter(|(_, it)| beside_heaviest(it) > LIGHT.max(share + share / 2));
     let busiest = busiest.map(|(&node, _)| node);
     let mut slots = (busiest.and_then(|node| loads.remove(&node))).unwrap_or_default();
-    let mut homes = Vec::new();
+    let mut preferred_nodes = Vec::new();
     while beside_heaviest(&slots) > share
         && let Some((&to, idlest)) = loads.iter_mut().min_by_key(|(_, it)| total(it))
     {
@@ -92,10 +95,10 @@ fn new_homes(mut loads: Loads) -> Vec<(SlotId, NodeId)> {
         let Some(at) = best.filter(|at| uneven(at) < gap) else {
             break;
         };
-        homes.push((slots[at].0, to));
+        preferred_nodes.push((slots[at].0, to));
         idlest.push(slots.swap_remove(at));
     }
-    homes
+    preferred_nodes
 }
 
 #[cfg(test)]
@@ -117,13 +120,13 @@ mod tests {
     /// Returns how many slots have moved.
     fn settle(loads: &mut Loads) -> usize {
         let mut count = 0;
-        while let homes @ [_, ..] = &new_homes(loads.clone())[..] {
-            for &(slot, to) in homes {
+        while let preferred_nodes @ [_, ..] = &new_preferred_nodes(loads.clone())[..] {
+            for &(slot, to) in preferred_nodes {
                 let all = loads.values_mut();
                 let taken = Vec::from_iter(all.flat_map(|it| it.extract_if(.., |it| it.0 == slot)));
                 loads.get_mut(&to).unwrap().extend(taken);
             }
-            count += homes.len();
+            count += preferred_nodes.len();
             assert!(count < 256, "it never ends");
         }
         count

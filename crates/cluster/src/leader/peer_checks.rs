@@ -104,9 +104,9 @@ impl Stage {
             let is_heard = is_known && census.probes == map.peer_probes;
             return is_heard.then_some(PeerCheck::Done);
         }
-        self.ingress_left = (!map.doors.contains(&node)).then(|| self.ingress_left.unwrap_or(now));
+        self.ingress_left = (!map.vips.contains(&node)).then(|| self.ingress_left.unwrap_or(now));
         // Until then a peer's answer may still come in through the node.
-        let delay = if map.doors.is_empty() {
+        let delay = if map.vips.is_empty() {
             CONVERGENCE
         } else {
             IN_FLIGHT

@@ -20,7 +20,7 @@ use crate::timing::{CAUGHT_UP, RETRY_AFTER, STUCK_AFTER};
 const PART_BYTES: usize = 8 << 10;
 /// More than a jumbo frame holds.
 const PROBE_BYTES: usize = 10 << 10;
-/// A narrow card sends so many within a heartbeat.
+/// A slow NIC sends so many within a heartbeat.
 const PROBES_AT_ONCE: usize = 4;
 /// So many parts of a message are made at once, and shared by all its recipients.
 const SHARED_PARTS: usize = 256;

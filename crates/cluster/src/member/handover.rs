@@ -1,6 +1,6 @@
 //! A newer record in small datagrams, for a fresh node that the log's lane has not brought it to.
 //!
-//! Nobody founds while it hears of a newer record, as that may be the last copy of a confirmed
+//! Nobody bootstraps while it hears of a newer record, as that may be the last copy of a confirmed
 //! change. So the record must be able to go wherever a hello does. Each part is asked for when the one
 //! before has come, and again with each hello.
 

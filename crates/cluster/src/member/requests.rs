@@ -70,7 +70,7 @@ impl PendingSubmission {
     fn awaits_a_disk(&self, state: &State, local: &Local) -> bool {
         let stamp = match (&self.stage, &self.submission.change) {
             // Peers may be waiting for a step of an upgrade.
-            (_, Change::CheckDisks | Change::Duty(..)) => return false,
+            (_, Change::CheckDisks | Change::ClusterMode(..)) => return false,
             (&Stage::Saving(stamp), _) => stamp,
             _ => state.stamp,
         };
@@ -82,9 +82,10 @@ impl PendingSubmission {
     fn failure(&self) -> Refusal {
         match (&self.stage, &self.submission.change) {
             (Stage::Saving(..), Change::CheckDisks) => Refusal::CannotSave,
-            (Stage::Saving(..), Change::Drain(_) | Change::Undrain(_) | Change::Duty(..)) => {
-                Refusal::DrainNotSaved
-            }
+            (
+                Stage::Saving(..),
+                Change::Drain(_) | Change::Undrain(_) | Change::ClusterMode(..),
+            ) => Refusal::DrainNotSaved,
             (Stage::Saving(..), Change::Release(_)) => Refusal::ReleaseNotSaved,
             (Stage::Saving(..) | Stage::Removing, _) => Refusal::NotSaved,
             (Stage::Unsent | Stage::Sent, _) => Refusal::NoMajority,
@@ -173,7 +174,7 @@ impl Requests {
             | Change::Drain(_)
             | Change::Undrain(_)
             | Change::Release(_)
-            | Change::Duty(..) => local.disk.known().settings.text_bytes(),
+            | Change::ClusterMode(..) => local.disk.known().settings.text_bytes(),
             _ => 0,
         };
         let saves = match &change {
@@ -262,7 +263,7 @@ impl Requests {
                 | Change::Drain(_)
                 | Change::Undrain(_)
                 | Change::Release(_)
-        ) || matches!(&first.submission.change, Change::Duty(_, step) if step.is_saved());
+        ) || matches!(&first.submission.change, Change::ClusterMode(_, step) if step.is_saved());
         if result.is_ok() && saves {
             first.stage = match removes {
                 true => Stage::Removing,

@@ -2,7 +2,7 @@
 
 use ids::NodeId;
 
-use crate::founding::Hold;
+use crate::bootstrapping::Hold;
 use crate::local::Local;
 use crate::membership::bootstrap::{self, Lack};
 use crate::settings::Stamp;

@@ -5,7 +5,7 @@
 
 use ids::NodeId;
 
-use crate::founding::{Answer, OnDisk};
+use crate::bootstrapping::{Answer, OnDisk};
 use crate::settings::Stamp;
 use crate::storage::voters::{Voters, count};
 

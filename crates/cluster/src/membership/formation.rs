@@ -1,7 +1,7 @@
 //! How a generation begins and ends.
 //!
 //! A process starts *fresh*, in no generation. It joins the first generation that addresses it by its incarnation,
-//! and never another. To found a generation, one fresh node writes a first state in which other
+//! and never another. To bootstrap a generation, one fresh node writes a first state in which other
 //! fresh nodes vote, and campaigns. No agreement is needed before that: of rival generations at
 //! most one can collect a majority of the nodes, and the others find that they can never have a quorum.
 //!
@@ -15,7 +15,7 @@ use std::time::Duration;
 use ids::{Incarnation, LogIndex, NodeId, SHARDS, SLOTS};
 use serde::{Deserialize, Serialize};
 
-use crate::founding::{Answer, Hold};
+use crate::bootstrapping::{Answer, Hold};
 use crate::links::neighbours::{Hello, Neighbour, Neighbours};
 use crate::membership::bootstrap;
 use crate::raft::lease::SILENT_AFTER;
@@ -69,7 +69,7 @@ impl Survey<'_> {
     }
 }
 
-/// The first state of a new generation, if this fresh node should found one now.
+/// The first state of a new generation, if this fresh node should bootstrap one now.
 pub(crate) fn found(survey: &Survey, fresh_since: Moment) -> Option<State> {
     let (now, known) = (survey.now, survey.known);
     let hellos = || survey.neighbours.all_present(now).map(|(_, hello)| hello);
@@ -89,7 +89,7 @@ pub(crate) fn found(survey: &Survey, fresh_since: Moment) -> Option<State> {
             return Some((me, now.since(fresh_since)));
         }
         let (other, hello) = survey.neighbours.present(node, now)?;
-        let founder = Newcomer {
+        let bootstrap_node = Newcomer {
             node,
             incarnation: other.incarnation,
             mac: hello.mac,
@@ -97,35 +97,39 @@ pub(crate) fn found(survey: &Survey, fresh_since: Moment) -> Option<State> {
         other
             .generation
             .is_none()
-            .then_some((founder, now.since(other.met)))
+            .then_some((bootstrap_node, now.since(other.met)))
     };
-    let mut founders: Vec<(Newcomer, Duration)> = known.voters.all().filter_map(fresh).collect();
-    // The lowest id founds. The others try in turn, in case it cannot hear enough of them.
+    let mut bootstrap_nodes: Vec<(Newcomer, Duration)> =
+        known.voters.all().filter_map(fresh).collect();
+    // The lowest id bootstraps. The others try in turn, in case it cannot hear enough of them.
     let turn = RETRY_AFTER
-        * founders
+        * bootstrap_nodes
             .iter()
             .filter(|(other, _)| other.node < survey.node)
             .count() as u32;
-    let arrived = founders.len();
+    let arrived = bootstrap_nodes.len();
     let hold = |node| survey.neighbours.present(node, now)?.1.hold;
-    founders.retain(|(it, _)| hold(it.node).is_none());
-    let is_absent = |node| founders.iter().all(|(it, _)| it.node != node);
+    bootstrap_nodes.retain(|(it, _)| hold(it.node).is_none());
+    let is_absent = |node| bootstrap_nodes.iter().all(|(it, _)| it.node != node);
     // A lone node may have an old file and disk, and only the other nodes can say so.
     // A removed node may hold a lease although all that are listed are fresh.
     let may_have_others = known.voters.is_lone() || known.has_removed;
     if may_have_others || known.node_ids().any(is_absent) || !turn.is_zero() {
         // By then every lease has ended that their predecessors helped an earlier generation to grant.
-        founders.retain(|&(_, age)| age >= SILENT_AFTER + turn);
-        if founders.len() < arrived && now.since(fresh_since) < LONGEST_WAIT + turn {
+        bootstrap_nodes.retain(|&(_, age)| age >= SILENT_AFTER + turn);
+        if bootstrap_nodes.len() < arrived && now.since(fresh_since) < LONGEST_WAIT + turn {
             return None;
         }
     }
-    let founders: Vec<Newcomer> = founders.into_iter().map(|(founder, _)| founder).collect();
-    let takes_part = |node| founders.iter().any(|it| it.node == node);
+    let bootstrap_nodes: Vec<Newcomer> = bootstrap_nodes
+        .into_iter()
+        .map(|(bootstrap_node, _)| bootstrap_node)
+        .collect();
+    let takes_part = |node| bootstrap_nodes.iter().any(|it| it.node == node);
     (takes_part(survey.node) && survey.are_enough(takes_part)).then(|| {
-        let highest = hellos().map(|it| it.known.founded).fold(0, u64::max);
+        let highest = hellos().map(|it| it.known.bootstrapped).fold(0, u64::max);
         let first = (known, known.stamp.inherited(highest));
-        State::genesis(survey.incarnation.0, first, &founders, SLOTS, SHARDS)
+        State::genesis(survey.incarnation.0, first, &bootstrap_nodes, SLOTS, SHARDS)
     })
 }
 
@@ -144,7 +148,7 @@ pub(crate) fn why_succeeded(survey: &Survey, state: &State) -> Option<&'static s
     let is_in_a_successor = |(other, hello): (&Neighbour, Hello)| {
         other.generation != survey.generation
             && hello.led
-            && hello.known.generations > state.stamp.founded
+            && hello.known.generations > state.stamp.bootstrapped
             && hello.known.outranks(state.stamp)
     };
     let mut others = survey.neighbours.all_present(survey.now);
@@ -191,13 +195,14 @@ pub(crate) fn why_start_afresh(
         let is_apart = other.generation.is_some() && other.generation != survey.generation;
         let ours = match hello.led {
             true => state.stamp.generations,
-            false => state.stamp.founded,
+            false => state.stamp.bootstrapped,
         };
         is_apart && hello.known.generations > ours
     };
     // There was no successor while we had a leader, so one that has waited since then has an old record.
     let has_saved_a_successor = |(other, hello): &(&Neighbour, Hello)| {
-        survey.now.since(other.met) <= leaderless && hello.known.generations > state.stamp.founded
+        survey.now.since(other.met) <= leaderless
+            && hello.known.generations > state.stamp.bootstrapped
     };
     // So may any one disk, which is therefore believed only when no session is left to lose.
     let needed = if has_waited { 1 } else { 2 };
@@ -207,7 +212,7 @@ pub(crate) fn why_start_afresh(
     (has_waited && stranded >= LONGEST_WAIT).then_some("the voters needed for a quorum stay away")
 }
 
-/// Whether the nodes that are heard cannot carry this generation on, but could found the next.
+/// Whether the nodes that are heard cannot carry this generation on, but could bootstrap the next.
 pub(crate) fn is_stranded(survey: &Survey, state: &State) -> bool {
     let roster = &state.roster;
     let is_idle = |node| {

@@ -1,7 +1,7 @@
 //! Incarnations and generations: never can two generations both commit.
 //!
-//! Three nodes whose processes restart. A generation may be founded with any processes that have
-//! ever been fresh, however long ago, since the founder may act on old news.
+//! Three nodes whose processes restart. A generation may be bootstrapped with any processes that have
+//! ever been fresh, however long ago, since the bootstrap node may act on old news.
 
 use ids::LogIndex;
 use stateright::{Checker, Model, Property};
@@ -17,7 +17,7 @@ const SAFETY: &str = "at most one generation has a quorum";
 enum Broken {
     /// A process takes part in every generation that asks.
     JoinsTwo,
-    /// Nodes that are absent at the founding do not count towards the quorum.
+    /// Nodes that are absent at the bootstrap do not count towards the quorum.
     NoVacancies,
     /// A restarted process votes as its predecessor, in the generation that its disk names.
     VotesFromDisk,
@@ -117,16 +117,16 @@ impl Model for Generations {
                 world.remembered[number] = std::mem::take(&mut world.joined[number]);
             }
             Action::Found(choice) => {
-                let founders: Vec<_> = NODES
+                let bootstrap_nodes: Vec<_> = NODES
                     .filter_map(|number| Some(process(number, choice[number]?)))
                     .collect();
-                founders.first()?;
-                let mut state = genesis(&founders);
+                bootstrap_nodes.first()?;
+                let mut state = genesis(&bootstrap_nodes);
                 if self.0 == Some(Broken::NoVacancies) {
                     state
                         .roster
                         .voters
-                        .retain(|&node, _| founders.iter().any(|it| it.node == node));
+                        .retain(|&node, _| bootstrap_nodes.iter().any(|it| it.node == node));
                 }
                 world.generations.push(state);
             }

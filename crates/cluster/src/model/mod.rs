@@ -36,7 +36,7 @@ fn process(number: usize, restarts: u8) -> Newcomer {
 }
 
 /// A first state with one slot.
-fn genesis(founders: &[Newcomer]) -> State {
+fn genesis(bootstrap_nodes: &[Newcomer]) -> State {
     let nodes = NAMES.map(|name| NodeSettings {
         name: name.into(),
         zone: None,
@@ -45,10 +45,10 @@ fn genesis(founders: &[Newcomer]) -> State {
         text: String::new(),
         history: String::new(),
         nodes: nodes.into(),
-        doors: 0,
+        vips: 0,
         timing: Default::default(),
         import_fingerprint: 0,
     };
     let record = Record::from_file(settings);
-    State::genesis(0, (&record, Default::default()), founders, 1, 0)
+    State::genesis(0, (&record, Default::default()), bootstrap_nodes, 1, 0)
 }

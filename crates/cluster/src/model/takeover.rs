@@ -332,9 +332,9 @@ impl Model for Takeover {
 
     /// All three in service, with three copies and with two.
     fn init_states(&self) -> Vec<World> {
-        let founders: Vec<_> = NODES.map(|number| process(number, 0)).collect();
+        let bootstrap_nodes: Vec<_> = NODES.map(|number| process(number, 0)).collect();
         let mut full = World {
-            state: Arc::new(genesis(&founders)),
+            state: Arc::new(genesis(&bootstrap_nodes)),
             maps: Vec::new(),
             nodes: Default::default(),
             synced: None,
@@ -344,7 +344,7 @@ impl Model for Takeover {
             forked: false,
         };
         full.commit([Command::Up(
-            founders
+            bootstrap_nodes
                 .iter()
                 .map(|it| (it.node, it.incarnation))
                 .collect(),

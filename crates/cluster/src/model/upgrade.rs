@@ -1,12 +1,12 @@
 //! The commit of an upgrade: two clusters, and two runs of the command in either direction, which may overlap.
 //!
-//! The real [`Duty`] takes every step. A step that was sent may be applied at any later time and more than
+//! The real [`ClusterMode`] takes every step. A step that was sent may be applied at any later time and more than
 //! once, a command may stop anywhere, a slot may move, and a cluster may restart from any record that its
 //! majority could have. One byte of a session stands for all that moves.
 
 use std::collections::HashSet;
 
-use crate::{Attempt, Duty, DutyStep};
+use crate::{Attempt, ClusterMode, ClusterModeStep};
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 enum Flaw {
@@ -20,10 +20,10 @@ enum Flaw {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Cluster {
-    duty: Duty,
+    cluster_mode: ClusterMode,
     last_offer: Attempt,
     /// What it could restart with.
-    disks: Vec<Duty>,
+    disks: Vec<ClusterMode>,
     /// How many bytes its copy of the session has acknowledged.
     session: Option<u8>,
     is_sealed: bool,
@@ -61,9 +61,9 @@ struct World {
 
 impl World {
     fn check(&self) -> Result<(), &'static str> {
-        let awaits = |one: &Cluster, other: &Cluster| matches!(one.duty, Duty::Following(it, _) if other.duty == Duty::Released(it));
+        let awaits = |one: &Cluster, other: &Cluster| matches!(one.cluster_mode, ClusterMode::Following(it, _) if other.cluster_mode == ClusterMode::Released(it));
         let [a, b] = &self.clusters;
-        match [a, b].map(|it| it.duty.speaks().then_some(it)) {
+        match [a, b].map(|it| it.cluster_mode.speaks().then_some(it)) {
             [Some(_), Some(_)] => Err("both speak"),
             [None, None] if !awaits(a, b) && !awaits(b, a) => Err("neither will ever speak"),
             [Some(it), _] | [_, Some(it)]
@@ -76,24 +76,24 @@ impl World {
     }
 
     /// The steps that a command, or a node on its behalf, has sent, each with its cluster.
-    fn sent(&self, number: usize, flaw: Option<Flaw>) -> Vec<(usize, DutyStep)> {
+    fn sent(&self, number: usize, flaw: Option<Flaw>) -> Vec<(usize, ClusterModeStep)> {
         let it = &self.commands[number];
         let (old, new) = (it.from, 1 - it.from);
         let last = match flaw {
-            Some(Flaw::FollowsWhateverCameBetween) => self.clusters[new].duty.attempt(),
+            Some(Flaw::FollowsWhateverCameBetween) => self.clusters[new].cluster_mode.attempt(),
             _ => it.last,
         };
         let last_offer = match flaw {
             Some(Flaw::OffersAgainAfterAnother) => self.clusters[old].last_offer,
             _ => it.last_offer,
         };
-        let follow = DutyStep::Follow {
+        let follow = ClusterModeStep::Follow {
             last,
             nodes: Vec::new(),
             bfd_key: 0,
             settings_version: 0,
         };
-        let pause = DutyStep::Pause {
+        let pause = ClusterModeStep::Pause {
             round: 0,
             longest_ms: 0,
             settings_version: 0,
@@ -102,19 +102,23 @@ impl World {
             (
                 it.stage >= Stage::Offering,
                 old,
-                DutyStep::Offer(last_offer),
+                ClusterModeStep::Offer(last_offer),
             ),
-            (it.stage >= Stage::Offering, old, DutyStep::Withdraw),
+            (it.stage >= Stage::Offering, old, ClusterModeStep::Withdraw),
             (it.stage >= Stage::Following, new, follow),
             (it.stage >= Stage::Pausing, old, pause),
-            (it.stage >= Stage::Pausing, old, DutyStep::Resume(0)),
-            (it.stage >= Stage::Releasing, old, DutyStep::Release(0)),
-            (it.stage >= Stage::Releasing, old, DutyStep::Confirm),
-            (it.may_activate, new, DutyStep::Activate),
+            (it.stage >= Stage::Pausing, old, ClusterModeStep::Resume(0)),
+            (
+                it.stage >= Stage::Releasing,
+                old,
+                ClusterModeStep::Release(0),
+            ),
+            (it.stage >= Stage::Releasing, old, ClusterModeStep::Confirm),
+            (it.may_activate, new, ClusterModeStep::Activate),
             (
                 it.may_abandon || flaw == Some(Flaw::AbandonsWithoutWithdrawing),
                 new,
-                DutyStep::Abandon,
+                ClusterModeStep::Abandon,
             ),
         ];
         Vec::from_iter(all.into_iter().filter(|it| it.0).map(|it| (it.1, it.2)))
@@ -123,19 +127,28 @@ impl World {
     fn apply(
         &self,
         number: usize,
-        (at, step): &(usize, DutyStep),
+        (at, step): &(usize, ClusterModeStep),
         is_saved: bool,
         flaw: Option<Flaw>,
     ) -> Option<World> {
         let mut last_offer = self.clusters[*at].last_offer;
-        let duty = (self.clusters[*at].duty).after(number as Attempt + 1, step, &mut last_offer)?;
+        let cluster_mode = (self.clusters[*at].cluster_mode).after(
+            number as Attempt + 1,
+            step,
+            &mut last_offer,
+        )?;
         let mut next = self.clone();
         let (cluster, command) = (&mut next.clusters[*at], &mut next.commands[number]);
-        cluster.is_sealed &= duty == cluster.duty;
-        (cluster.duty, cluster.last_offer) = (duty, last_offer);
-        (cluster.session).take_if(|_| matches!(step, DutyStep::Follow { .. } | DutyStep::Abandon));
+        cluster.is_sealed &= cluster_mode == cluster.cluster_mode;
+        (cluster.cluster_mode, cluster.last_offer) = (cluster_mode, last_offer);
+        (cluster.session).take_if(|_| {
+            matches!(
+                step,
+                ClusterModeStep::Follow { .. } | ClusterModeStep::Abandon
+            )
+        });
         if step.is_saved() {
-            let record = cluster.duty.on_disk();
+            let record = cluster.cluster_mode.on_disk();
             cluster.disks.retain(|it| !is_saved && *it != record);
             cluster.disks.push(record);
         }
@@ -143,23 +156,25 @@ impl World {
             || matches!(
                 (step, flaw),
                 (
-                    DutyStep::Release(_),
+                    ClusterModeStep::Release(_),
                     Some(Flaw::ActivatesBeforeTheReleaseIsSaved)
                 ) | (
-                    DutyStep::Follow { .. },
+                    ClusterModeStep::Follow { .. },
                     Some(Flaw::PausesBeforeFollowingIsSaved)
                 )
             );
         match (step, command.stage) {
             _ if !is_done => {}
             // A command that withdraws has given up.
-            (DutyStep::Offer(_), Stage::Offering) if !command.may_abandon => {
+            (ClusterModeStep::Offer(_), Stage::Offering) if !command.may_abandon => {
                 command.stage = Stage::Following
             }
-            (DutyStep::Follow { .. }, Stage::Following) => command.stage = Stage::Pausing,
-            (DutyStep::Pause { .. }, Stage::Pausing) => command.stage = Stage::Sealing,
-            (DutyStep::Release(_) | DutyStep::Confirm, _) => command.may_activate = true,
-            (DutyStep::Withdraw, _) => command.may_abandon = true,
+            (ClusterModeStep::Follow { .. }, Stage::Following) => command.stage = Stage::Pausing,
+            (ClusterModeStep::Pause { .. }, Stage::Pausing) => command.stage = Stage::Sealing,
+            (ClusterModeStep::Release(_) | ClusterModeStep::Confirm, _) => {
+                command.may_activate = true
+            }
+            (ClusterModeStep::Withdraw, _) => command.may_abandon = true,
             _ => {}
         }
         Some(next)
@@ -188,38 +203,41 @@ impl World {
             add(stage == Stage::Idle, &|it| {
                 it.commands[number].last_offer = old.last_offer;
                 (it.commands[number].last, it.commands[number].stage) =
-                    (new.duty.attempt(), Stage::Offering)
+                    (new.cluster_mode.attempt(), Stage::Offering)
             });
             add(
-                stage == Stage::Sealing && old.duty.pause() == Some((attempt, 0)),
+                stage == Stage::Sealing && old.cluster_mode.pause() == Some((attempt, 0)),
                 &|it| {
                     (it.clusters[from].is_sealed, it.commands[number].stage) =
                         (true, Stage::Adopting(old.session))
                 },
             );
             if let Stage::Adopting(session) = stage {
-                add(new.duty == Duty::Following(attempt, Vec::new()), &|it| {
-                    (it.clusters[1 - from].session, it.commands[number].stage) =
-                        (session, Stage::Releasing)
-                });
+                add(
+                    new.cluster_mode == ClusterMode::Following(attempt, Vec::new()),
+                    &|it| {
+                        (it.clusters[1 - from].session, it.commands[number].stage) =
+                            (session, Stage::Releasing)
+                    },
+                );
             }
             let cluster = &self.clusters[number];
             let may_commit =
-                cluster.duty.speaks() && !cluster.is_sealed && cluster.session.is_some();
+                cluster.cluster_mode.speaks() && !cluster.is_sealed && cluster.session.is_some();
             add(may_commit && self.acknowledged == 0, &|it| {
                 (it.acknowledged, it.clusters[number].session) = (1, Some(1))
             });
-            add(cluster.duty.pause().is_some(), &|it| {
+            add(cluster.cluster_mode.pause().is_some(), &|it| {
                 it.clusters[number].is_sealed = false;
                 if flaw != Some(Flaw::PauseOutlastsAMove) {
-                    it.clusters[number].duty.interrupt();
+                    it.clusters[number].cluster_mode.interrupt();
                 }
             });
-            for duty in &cluster.disks {
+            for cluster_mode in &cluster.disks {
                 add(self.restarts < 2, &|it| {
                     it.restarts += 1;
                     it.clusters[number] = Cluster {
-                        duty: duty.clone(),
+                        cluster_mode: cluster_mode.clone(),
                         session: None,
                         last_offer: 10 + Attempt::from(it.restarts),
                         is_sealed: false,
@@ -234,10 +252,10 @@ impl World {
 
 /// Returns how many states there are, and whether the second command's attempt ever carries the session over.
 fn search(second_from: usize, flaw: Option<Flaw>) -> Result<(usize, bool), &'static str> {
-    let cluster = |duty: Duty, session| Cluster {
-        disks: vec![duty.clone()],
+    let cluster = |cluster_mode: ClusterMode, session| Cluster {
+        disks: vec![cluster_mode.clone()],
         last_offer: 10,
-        duty,
+        cluster_mode,
         session,
         is_sealed: false,
     };
@@ -251,8 +269,8 @@ fn search(second_from: usize, flaw: Option<Flaw>) -> Result<(usize, bool), &'sta
     };
     let first = World {
         clusters: [
-            cluster(Duty::Speaking, Some(0)),
-            cluster(Duty::Shadow, None),
+            cluster(ClusterMode::Speaking, Some(0)),
+            cluster(ClusterMode::Shadow, None),
         ],
         commands: [command(0), command(second_from)],
         acknowledged: 0,
@@ -263,7 +281,8 @@ fn search(second_from: usize, flaw: Option<Flaw>) -> Result<(usize, bool), &'sta
     while let Some(world) = open.pop() {
         world.check()?;
         let new = &world.clusters[1 - second_from];
-        has_arrived |= world.commands[1].may_activate && new.duty.speaks() && new.session.is_some();
+        has_arrived |=
+            world.commands[1].may_activate && new.cluster_mode.speaks() && new.session.is_some();
         open.extend(
             world
                 .successors(flaw)

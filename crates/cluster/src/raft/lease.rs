@@ -6,7 +6,7 @@
 //!
 //! A standby does not wait for that. What the old owner can still send was committed before, so it
 //! is the same as what the new owner sends (I2). Only what starts a session's stream anew must
-//! wait: giving up its slot, and founding another generation.
+//! wait: giving up its slot, and bootstrapping another generation.
 //!
 //! A suspended node keeps its tenure, and may hear heartbeats while the log does not reach it. So a lease also takes
 //! every change of placement but the [latest](Placements), and a former owner falls silent as soon as a minority does (I1).
@@ -102,7 +102,7 @@ impl Placements {
 /// Whether leases may be granted, given the age of the last heartbeat that each node has answered.
 ///
 /// Besides a quorum this takes half of the record's voters, which differ from the roster while
-/// nodes are added or removed. The rest are then too few to found another generation.
+/// nodes are added or removed. The rest are then too few to bootstrap another generation.
 pub(crate) fn may_grant(state: &State, age: impl Fn(NodeId) -> Option<Duration>) -> bool {
     let is_recent = |node| age(node).is_some_and(|age| age < QUORUM_LASTS);
     has_prompt_quorum(state, &age) && state.voters.beyond_half(is_recent) >= 0

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ids::ClusterId;
 
-use crate::founding::OnDisk;
+use crate::bootstrapping::OnDisk;
 use crate::settings::{Position, Settings, Stamp};
 use crate::storage::record::{DiskFile, FROM_FILE, Record, Unreadable};
 use crate::timing::RETRY_AFTER;
@@ -169,7 +169,8 @@ impl Disk {
             .foreign()
             .is_some_and(|own| record.is_unrelated_to(own));
         if !self.has_refused {
-            record.stamp.founded = record.stamp.founded.max(self.known.stamp.founded);
+            record.stamp.bootstrapped =
+                record.stamp.bootstrapped.max(self.known.stamp.bootstrapped);
             self.replace(record);
             self.dirty = false;
         }
@@ -249,7 +250,7 @@ mod tests {
         Settings {
             text: text.into(),
             nodes: vec![node("a"), node("b")],
-            doors: 1,
+            vips: 1,
             timing: Default::default(),
             import_fingerprint: 0,
             history: String::new(),

@@ -35,7 +35,7 @@ type Nodes = Vec<(String, Option<String>)>;
 struct Settings1 {
     text: String,
     nodes: Nodes,
-    doors: usize,
+    vips: usize,
     import_fingerprint: u64,
     history: String,
 }
@@ -45,7 +45,7 @@ struct Settings1 {
 struct Settings2 {
     text: String,
     nodes: Nodes,
-    doors: usize,
+    vips: usize,
     timing: (u16, u16),
     import_fingerprint: u64,
     history: String,
@@ -61,7 +61,7 @@ impl From<Settings1> for Settings2 {
         Settings2 {
             text: old.text,
             nodes: old.nodes,
-            doors: old.doors,
+            vips: old.vips,
             timing: (20, 160),
             import_fingerprint: old.import_fingerprint,
             history: old.history,
@@ -78,7 +78,7 @@ impl OldRecord {
             settings: Settings {
                 text: old.text,
                 nodes: old.nodes.into_iter().map(node).collect(),
-                doors: old.doors,
+                vips: old.vips,
                 timing: Timing::from(old.timing),
                 import_fingerprint: old.import_fingerprint,
                 history: old.history,
@@ -143,7 +143,7 @@ mod tests {
             assert!(record.version == 8 && record.rank >= (1, 7, 1), "{name}");
             let nodes = (settings.nodes.iter()).map(|it| (&*it.name, it.zone.as_deref().unwrap()));
             assert!(nodes.eq([("n0", "z0"), ("n1", "z1"), ("n2", "z2")]));
-            assert_eq!((settings.doors, settings.timing), (1, Timing::default()));
+            assert_eq!((settings.vips, settings.timing), (1, Timing::default()));
             assert!(settings.text.contains("1003") && settings.history.contains("a mistake"));
             let drained = BTreeSet::from_iter((name >= "3").then(|| NodeId::of("n2")));
             assert_eq!(record.drained, drained, "{name}");

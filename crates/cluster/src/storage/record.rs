@@ -12,7 +12,7 @@ use ids::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Duty;
+use crate::ClusterMode;
 use crate::releases::Releases;
 use crate::settings::{Position, Settings, Stamp};
 use crate::storage::old_formats::{self, OldRecord};
@@ -21,7 +21,7 @@ use crate::storage::voters::Voters;
 
 /// Seeds the checksum. A later release may add to the end of this format, and keep the number.
 const FORMAT: u64 = 5;
-/// The same with a [`Duty`] before the secrets. It is only for a silent cluster, from which no earlier release may start.
+/// The same with a [`ClusterMode`] before the secrets. It is only for a silent cluster, from which no earlier release may start.
 const SILENT_FORMAT: u64 = 6;
 /// Up to here, a number is known to be that of a later format.
 const LAST_FORMAT: u64 = 32;
@@ -49,7 +49,7 @@ pub(crate) struct Record {
     /// Its generation has removed a node, which may still hold a lease.
     pub(crate) has_removed: bool,
     pub(crate) releases: Releases,
-    pub(crate) duty: Duty,
+    pub(crate) cluster_mode: ClusterMode,
     pub(crate) secrets: Secrets,
     /// Those of `drained` that are no last resort. The file has this only if there are any.
     pub(crate) forced_drains: BTreeSet<NodeId>,
@@ -67,7 +67,7 @@ impl Record {
             drained: BTreeSet::new(),
             has_removed: false,
             releases: Releases::default(),
-            duty: Duty::Speaking,
+            cluster_mode: ClusterMode::Speaking,
             secrets: Secrets::default(),
             forced_drains: BTreeSet::new(),
         }
@@ -78,8 +78,8 @@ impl Record {
             (identity, stamp, voters, version, settings, drained, has_removed, mut releases),
             rest,
         ) = postcard::take_from_bytes(body)?;
-        let (duty, rest) = match format {
-            FORMAT => (Duty::Speaking, rest),
+        let (cluster_mode, rest) = match format {
+            FORMAT => (ClusterMode::Speaking, rest),
             _ => postcard::take_from_bytes(rest)?,
         };
         let copies = Secrets::take_from(&mut releases, stamp);
@@ -96,7 +96,7 @@ impl Record {
                 drained,
                 has_removed,
                 releases,
-                duty,
+                cluster_mode,
                 secrets,
                 forced_drains,
             },
@@ -147,13 +147,13 @@ impl Record {
 /// No node starts from such a record, as it has no id. `stratus cluster create --from` carries it on.
 impl From<OldRecord> for Record {
     fn from(old: OldRecord) -> Record {
-        let (generations, edits, founded) = old.rank;
+        let (generations, edits, bootstrapped) = old.rank;
         Record {
             stamp: Stamp {
                 lists: 0,
                 generations,
                 edits,
-                founded,
+                bootstrapped,
             },
             version: old.version,
             drained: old.drained,
@@ -210,7 +210,7 @@ impl DiskFile {
         record.drained = &old.drained & &record.settings.node_ids().collect();
         record.forced_drains = &old.forced_drains & &record.drained;
         record.releases = old.releases.clone();
-        record.duty = old.duty.clone();
+        record.cluster_mode = old.cluster_mode.clone();
         new
     }
 
@@ -222,7 +222,7 @@ impl DiskFile {
 
     /// Keeps a new cluster silent until another hands its sessions over.
     pub fn make_shadow(&mut self) {
-        self.record.duty = Duty::Shadow;
+        self.record.cluster_mode = ClusterMode::Shadow;
     }
 
     /// Lets a new cluster take the place of any record on its nodes' disks.
@@ -242,8 +242,8 @@ impl DiskFile {
         let forced_drains = std::mem::take(&mut record.forced_drains);
         let mut bytes = postcard::to_stdvec(&record).expect("a record is plain data");
         assert_eq!(bytes.pop(), Some(0), "a record ends with the forced drains");
-        // `Duty::Speaking` is one byte, and without it earlier releases can read the rest.
-        let format = if self.record.duty == Duty::Speaking {
+        // `ClusterMode::Speaking` is one byte, and without it earlier releases can read the rest.
+        let format = if self.record.cluster_mode == ClusterMode::Speaking {
             let secrets = postcard::to_stdvec(&self.record.secrets).expect("they are plain data");
             bytes.remove(bytes.len() - secrets.len() - 1);
             FORMAT
@@ -299,7 +299,7 @@ impl DiskFile {
 
     /// Whether its cluster answers peers, unlike a shadow or one that has handed its sessions over.
     pub fn speaks(&self) -> bool {
-        self.record.duty.speaks()
+        self.record.cluster_mode.speaks()
     }
 
     /// The configuration.

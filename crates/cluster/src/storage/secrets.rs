@@ -36,7 +36,7 @@ impl Secret {
     pub(crate) fn draw(entropy: [u8; 16], stamp: Stamp) -> Secret {
         let seed = [
             &entropy[..],
-            &stamp.founded.to_le_bytes(),
+            &stamp.bootstrapped.to_le_bytes(),
             &stamp.edits.to_le_bytes(),
         ]
         .concat();

@@ -22,12 +22,12 @@ pub(crate) struct Checker {
     /// The generation and the end of each process's lease.
     leases: BTreeMap<NodeId, (u64, Instant)>,
     pub(crate) tenures_ended: usize,
-    /// How often a node lost its doors or its sessions, and stayed in service.
+    /// How often a node lost its VIPs or its sessions, and stayed in service.
     pub(crate) limits: usize,
     pub(crate) suspensions: usize,
     pub(crate) rebirths: usize,
-    /// An operator has founded a second cluster on purpose.
-    pub(crate) allows_rivals: bool,
+    /// An operator has bootstrapped a second cluster on purpose.
+    pub(crate) allows_split_brain: bool,
     /// The standbys of the first slot that have asked to be dropped.
     pub(crate) damaged: Vec<stratus_cluster::Holder>,
 }
@@ -63,7 +63,7 @@ impl Checker {
                 let is_rival =
                     |&(other, ends): &(u64, Instant)| other != map.generation && ends > now;
                 assert!(
-                    *until <= now || self.allows_rivals || !self.leases.values().any(is_rival),
+                    *until <= now || self.allows_split_brain || !self.leases.values().any(is_rival),
                     "two generations hold leases"
                 );
                 self.leases.insert(me, (map.generation, *until));
@@ -172,9 +172,9 @@ fn check_map(map: &Map) {
         .shards
         .iter()
         .map(|shard| shard.owner)
-        .chain(map.doors.iter().copied());
+        .chain(map.vips.iter().copied());
     assert!(map.in_service().next().is_none() || holders.all(|node| map.tenure(node).is_some()));
-    assert_eq!(map.doors.len(), map.settings.doors);
+    assert_eq!(map.vips.len(), map.settings.vips);
 }
 
 fn check_change(old: &Map, new: &Map) {

@@ -124,9 +124,9 @@ fn a_drained_node_that_alone_reaches_the_peers_is_needed_and_no_failure_is_toler
 /// Bug 439.
 #[test]
 fn a_drained_node_works_while_no_other_reaches_the_peers_unless_the_drain_was_forced() {
-    for doors in [0, 2] {
+    for vips in [0, 2] {
         let mut world = World::new(3, 439);
-        (world.file.doors, world.has_routes) = (doors, true);
+        (world.file.vips, world.has_routes) = (vips, true);
         (0..3).for_each(|node| world.start(node));
         world.settle();
         world.change(0, Change::Drain(id(0))).unwrap();
@@ -141,7 +141,7 @@ fn a_drained_node_works_while_no_other_reaches_the_peers_unless_the_drain_was_fo
         assert_eq!(state_while(&mut world, true, false), NodeState::Drained);
         assert_eq!(state_while(&mut world, false, true), NodeState::Up);
         let (map, said) = (world.map(1), world.status(1).redundancy);
-        assert!(map.attracts_traffic(id(0)) && map.doors.iter().all(|&it| it == id(0)));
+        assert!(map.attracts_traffic(id(0)) && map.vips.iter().all(|&it| it == id(0)));
         assert!(map.slots.iter().all(|it| it.owner == id(0)));
         assert!(said.last_resorts.contains(&id(0)) && said.failures_tolerated == 0);
         assert_refused(world.change(1, Change::Drain(id(0))), "sessions would end");
@@ -208,7 +208,7 @@ fn a_silent_peer_is_no_fault_of_a_node_until_it_is_heard_without_that_node() {
     (0..2).for_each(|node| world.process(node).worker.health.unheard = true);
     world.run(ms(2000));
     let said = world.status(2).redundancy;
-    assert!(world.map(2).doors.iter().all(|&it| it == id(2)));
+    assert!(world.map(2).vips.iter().all(|&it| it == id(2)));
     assert!(!said.degraded && said.failures_tolerated == 1 && said.unconfirmed.len() == 2);
     world.process(0).worker.health.evidence.failover_helped = true;
     world.run(ms(1000));
@@ -220,7 +220,7 @@ fn a_silent_peer_is_no_fault_of_a_node_until_it_is_heard_without_that_node() {
 #[test]
 fn the_last_rack_stays_if_peers_were_heard_only_without_the_others() {
     let mut world = World::new(3, 1);
-    world.file.doors = 0;
+    world.file.vips = 0;
     (0..3).for_each(|node| world.start(node));
     world.settle();
     (1..3).for_each(|node| world.process(node).worker.health.evidence.failover_helped = true);
@@ -233,7 +233,7 @@ fn the_last_rack_stays_if_peers_were_heard_only_without_the_others() {
 #[test]
 fn the_last_rack_stays_until_the_route_of_another_has_crossed_the_fabric() {
     let mut world = World::new(3, 1075);
-    world.file.doors = 0;
+    world.file.vips = 0;
     (0..3).for_each(|node| world.start(node));
     world.settle();
     (1..3).for_each(|node| world.process(node).worker.health.evidence.route_is_new = true);
@@ -248,7 +248,7 @@ fn the_last_rack_stays_until_the_route_of_another_has_crossed_the_fabric() {
 #[test]
 fn a_stop_that_waits_does_not_count_on_the_route_of_a_node_that_has_just_returned() {
     let mut world = World::new(3, 1385);
-    (world.file.doors, world.has_routes) = (0, true);
+    (world.file.vips, world.has_routes) = (0, true);
     (0..3).for_each(|node| world.start(node));
     world.settle();
     world.process(2).worker.health.evidence.route_is_new = true;
@@ -267,7 +267,7 @@ fn a_stop_that_waits_does_not_count_on_the_route_of_a_node_that_has_just_returne
 
 fn racks(seed: u64) -> World {
     let mut world = World::new(3, seed);
-    world.file.doors = 0;
+    world.file.vips = 0;
     (0..3).for_each(|node| world.start(node));
     world.settle();
     for node in 0..3 {
@@ -312,9 +312,9 @@ fn where_no_probe_passes_the_nodes_are_judged_by_their_sessions() {
     world.wait("its exit", ms(10_000), |it| it.status(0).drained);
 }
 
-/// Without a door it is not probed, finds nothing wrong, and soon has its role back.
+/// Without a VIP it is not probed, finds nothing wrong, and soon has its role back.
 #[test]
-fn a_node_whose_door_was_deaf_is_not_counted_on_until_a_probe_reaches_it() {
+fn a_node_whose_vip_was_deaf_is_not_counted_on_until_a_probe_reaches_it() {
     let mut world = World::running(3, 12);
     for probes_pass in [Some(false), None] {
         (1..3)
@@ -651,7 +651,7 @@ fn no_departures_that_are_accepted_overfill_a_node_or_lose_the_peers() {
             }
             world.run(ms(10));
             let map = world.map(0);
-            assert!(map.doors.iter().all(|it| sound.contains(it)), "seed {seed}");
+            assert!(map.vips.iter().all(|it| sound.contains(it)), "seed {seed}");
             let fits = |it| held(&map, it) <= held(&first, it).max(ROOM_BYTES / 8 * 7);
             assert!(map.in_service().all(fits), "seed {seed}");
         }

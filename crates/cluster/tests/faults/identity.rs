@@ -445,7 +445,7 @@ fn a_removed_first_node_with_its_first_file_and_disk_stops_when_it_is_called() {
     (
         world.file,
         world.machines[0].disk,
-        world.checker.allows_rivals,
+        world.checker.allows_split_brain,
     ) = (file, image, true);
     world.isolate(&[0]);
     world.start(0);

@@ -16,7 +16,7 @@ mod narrow;
 mod operations;
 mod partial;
 mod patterns;
-mod proofs;
+mod read_indexes;
 mod said;
 mod storm;
 mod suspension;

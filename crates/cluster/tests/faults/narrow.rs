@@ -106,7 +106,7 @@ fn a_burst_for_fifteen_followers_on_a_narrow_link_makes_no_heartbeat_late() {
 }
 
 #[test]
-fn links_that_each_had_a_narrow_card_to_themselves_do_not_overfill_it_together() {
+fn links_that_each_had_a_slow_nic_to_themselves_do_not_overfill_it_together() {
     for seed in 0..15 {
         let mut world = World::running(5, seed);
         (world.mbit_s, world.load) = (Some(30), Some(300_000));

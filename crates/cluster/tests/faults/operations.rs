@@ -222,7 +222,7 @@ fn a_new_import_policy_fences_no_shard() {
     let mut world = World::running(3, 6);
     let changed = stratus_cluster::Settings {
         import_fingerprint: 1,
-        doors: 5,
+        vips: 5,
         ..world.file.clone()
     };
     world.configure(0, changed).unwrap();

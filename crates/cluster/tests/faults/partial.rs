@@ -56,7 +56,7 @@ fn a_node_that_cannot_reach_the_peers_goes_on_voting_copying_and_deciding() {
             sicken(&mut world.process(sick).worker.health);
             world.wait("its sessions to move", ms(limit), |world| {
                 let has_moved =
-                    |map: &Map| !owns_sessions(map, sick) && !map.doors.contains(&id(sick));
+                    |map: &Map| !owns_sessions(map, sick) && !map.vips.contains(&id(sick));
                 world.alive().all(|node| has_moved(&world.map(node)))
             });
             let decided = decisions_of(&world, sick);
@@ -78,22 +78,22 @@ fn a_node_that_cannot_reach_the_peers_goes_on_voting_copying_and_deciding() {
 }
 
 #[test]
-fn a_node_whose_doors_get_no_packets_loses_only_its_doors() {
+fn a_node_whose_vips_get_no_packets_loses_only_its_vips() {
     let mut world = World::running(3, 3);
     world.run(ms(100));
     let before = world.map(1);
-    assert!(before.doors.contains(&id(1)));
+    assert!(before.vips.contains(&id(1)));
     world.process(1).worker.health.no_ingress = true;
     world.wait("its doors to move", ms(400), |world| {
-        !world.map(0).doors.contains(&id(1))
+        !world.map(0).vips.contains(&id(1))
     });
     world.run(ms(8000));
     let map = world.map(0);
-    assert!(!map.doors.contains(&id(1)) && !map.attracts_traffic(id(1)));
+    assert!(!map.vips.contains(&id(1)) && !map.attracts_traffic(id(1)));
     assert!(map.slots == before.slots && map.shards == before.shards);
     world.process(1).worker.health.no_ingress = false;
     world.settle();
-    assert_eq!(world.map(0).doors, before.doors);
+    assert_eq!(world.map(0).vips, before.vips);
 }
 
 /// Three neighbours in the ring hold all copies of some slots, so those must first be copied.
@@ -418,7 +418,7 @@ fn expect_one_removal(world: &mut World, sick: usize, faults: &[Fault], within: 
         let map = world.map(witness);
         assert_eq!(map.role(id(sick)), Role::OutOfService);
         assert!(faults.contains(&map.nodes[&id(sick)].fault.unwrap()));
-        assert!(!map.doors.contains(&id(sick)) && world.status(witness).leader != Some(id(sick)));
+        assert!(!map.vips.contains(&id(sick)) && world.status(witness).leader != Some(id(sick)));
         run_sparing_all_but(world, sick, ms(100));
     }
     world.loss.clear();
@@ -483,7 +483,7 @@ fn a_node_that_is_60_ms_late_is_taken_out_once_and_zones_20_ms_apart_are_not() {
 }
 
 #[test]
-fn a_node_that_was_late_returns_although_all_cards_are_narrow() {
+fn a_node_that_was_late_returns_although_all_nics_are_narrow() {
     for (nodes, mbit_s) in [(5, 30), (7, 100)] {
         let mut world = World::running(nodes, 1);
         world.mbit_s = Some(mbit_s);
@@ -496,7 +496,7 @@ fn a_node_that_was_late_returns_although_all_cards_are_narrow() {
     }
 }
 
-/// Its round trips vary as behind a full card.
+/// Its round trips vary as behind a full NIC.
 #[test]
 fn a_node_whose_links_have_jitter_does_not_pass_for_narrow() {
     for (nodes, most_ms) in [(3, 6), (5, 10), (7, 20)] {

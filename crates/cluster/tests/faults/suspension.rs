@@ -13,7 +13,7 @@ fn is_waited_for(world: &World, node: usize) -> bool {
         let map = world.map(other);
         (map.slots.iter()).any(|slot| slot.copies().any(|copy| copy == id(node)))
             || map.shards.iter().any(|shard| shard.owner == id(node))
-            || map.doors.contains(&id(node))
+            || map.vips.contains(&id(node))
     })
 }
 

@@ -36,7 +36,7 @@ pub(crate) fn settings(nodes: impl IntoIterator<Item = usize>, text: &str) -> Se
         text: text.into(),
         history: String::new(),
         nodes: listed.collect(),
-        doors: 3,
+        vips: 3,
         timing: Timing::default(),
         import_fingerprint: 0,
     }
@@ -393,7 +393,7 @@ impl World {
 
     /// Has a node prove itself current, and waits for the answer.
     pub(crate) fn proves(&mut self, node: usize) -> bool {
-        let ticket = self.begin_proof(node);
+        let ticket = self.begin_read_index(node);
         let done = |world: &World| {
             let process = world.machines[node].process.as_ref().unwrap();
             process.done.get(&ticket).map(Result::is_ok)
@@ -402,7 +402,7 @@ impl World {
         done(self).unwrap()
     }
 
-    pub(crate) fn begin_proof(&mut self, node: usize) -> Ticket {
+    pub(crate) fn begin_read_index(&mut self, node: usize) -> Ticket {
         let now = self.now;
         let process = self.process(node);
         process.wake = now;

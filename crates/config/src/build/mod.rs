@@ -63,7 +63,7 @@ pub(crate) fn config(
     };
     let (steering, nodes) = (steering(file, &router)?, nodes(file, &router)?);
     if age == Age::New {
-        nodes::require_unused_doors(file, &nodes)?;
+        nodes::require_unused_vips(file, &nodes)?;
     }
     let peers = peers(file, overrides, &mut parts)?;
     let own_ids = peers.values().filter_map(|it| it.group.import.cluster_id());

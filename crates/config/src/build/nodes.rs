@@ -30,9 +30,9 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
     let gateways = gateways(written.gateways.as_ref(), router, written.mode)?;
     check_password(written.password.as_ref(), written.password_file.as_ref())?;
     if written.mode == Mode::Routed {
-        if let Some(door) = written.doors.first() {
+        if let Some(vip) = written.vips.first() {
             let remedy = "remove `doors`: every node draws traffic by its own route";
-            return Err(door.mistake("`routed` steering has no doors", remedy));
+            return Err(vip.mistake("`routed` steering has no doors", remedy));
         }
         if let Some(range) = written.on_link.first() {
             let remedy = "remove `on_link`: every peer is reached through a gateway";
@@ -45,19 +45,19 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
         let remedy = "give peers' passwords in their groups, or set mode = \"routed\"";
         return Err(password.mistake("`link` steering has no session with the router", remedy));
     }
-    let mut doors = Vec::new();
-    for door in &written.doors {
-        let taken = [&router.addresses, &gateways, &doors];
+    let mut vips = Vec::new();
+    for vip in &written.vips {
+        let taken = [&router.addresses, &gateways, &vips];
         require(
-            !taken.iter().any(|list| list.contains(&**door)),
-            door,
+            !taken.iter().any(|list| list.contains(&**vip)),
+            vip,
             &format!(
                 "{} is a service address, a gateway or a door already",
-                **door
+                **vip
             ),
             "give each door an unused address on the nodes' segment",
         )?;
-        doors.push(**door);
+        vips.push(**vip);
     }
     let on_link = written.on_link.iter().map(|text| range(text, text));
     Ok(Steering {
@@ -66,7 +66,7 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
         gateway_macs: crate::gateway::macs(file)?,
         asn: written.asn.as_ref().map_or(Ok(router.asn), as_number)?,
         on_link: on_link.collect::<Checked<_>>()?,
-        doors,
+        vips,
         wake_peers: written.wake_peers.unwrap_or(true),
     })
 }
@@ -112,20 +112,17 @@ pub(super) fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
 }
 
 /// The holder of an ingress address answers ARP for it, and so would take it from its owner.
-pub(super) fn require_unused_doors(file: &File, nodes: &[Node]) -> Checked<()> {
-    for door in &file.steering.doors {
+pub(super) fn require_unused_vips(file: &File, nodes: &[Node]) -> Checked<()> {
+    for vip in &file.steering.vips {
         let uses = |node: &&Node| {
             let mut own = [node.address, node.api]
                 .into_iter()
                 .chain(node.second_address);
-            own.any(|it| it.ip() == **door) || node.gateways.contains(door)
+            own.any(|it| it.ip() == **vip) || node.gateways.contains(vip)
         };
         if let Some(node) = nodes.iter().find(uses) {
-            let problem = format!(
-                "{} is an address or a gateway of node {}",
-                **door, node.name
-            );
-            return Err(door.mistake(
+            let problem = format!("{} is an address or a gateway of node {}", **vip, node.name);
+            return Err(vip.mistake(
                 problem,
                 "give each door an unused address on the nodes' segment",
             ));

@@ -222,7 +222,8 @@ pub(crate) struct Steering {
     pub(crate) on_link: Texts,
     /// Addresses that the router may use as equal-cost next hops for the service addresses.
     #[serde(default)]
-    pub(crate) doors: Vec<At<IpAddr>>,
+    #[serde(rename = "doors")]
+    pub(crate) vips: Vec<At<IpAddr>>,
     /// Nudge peers with ICMP after a takeover, so that they resend at once. Default: true.
     pub(crate) wake_peers: Option<bool>,
 }

@@ -1,6 +1,6 @@
 //! How many more barriers a route may miss before input is held for it.
 //!
-//! A hold hastens the proof of one route, and delays every change of the peers that it names. In a burst
+//! An ACK pause hastens the confirmation of one route, and delays every change of the peers that it names. In a burst
 //! some route is always missing a few barriers by chance, and would soon meet a quiet one by chance too.
 //! So the more other routes are changing, the longer each must try by itself (journal/burst-latency.md).
 //! Between sites a barrier is long, and so is quiet far more seldom (journal/far-bursts.md).

@@ -27,7 +27,7 @@ impl Deciding {
         let is_settled = decider.proposals.in_flight() == 0
             && !(shards.has_work() || shards.is_sweeping() || shards.wants_barrier())
             && mine().all(|it| shards.is_deciding(it))
-            && shards.goes_by(table.facts())
+            && shards.goes_by(table.roas_and_costs())
             && table.is_ready()
             && table.postponed_since().is_none()
             && table.barrier() == table.changed()

@@ -31,7 +31,7 @@ impl Exporting {
             else {
                 break;
             };
-            let Some((dialect, holds, filter)) = served else {
+            let Some((dialect, adj_rib_out, filter)) = served else {
                 done += 1;
                 continue;
             };
@@ -42,9 +42,9 @@ impl Exporting {
                 dialect,
                 groups,
             };
-            match exporter.pull(table, &self.rules, to, holds, Pace::AT_ONCE, output) {
+            match exporter.pull(table, &self.rules, to, adj_rib_out, Pace::AT_ONCE, output) {
                 Pulled::UpToDate => match filter.take() {
-                    Some(filter) => holds.set_filter(filter, false),
+                    Some(filter) => adj_rib_out.set_filter(filter, false),
                     None => done += 1,
                 },
                 Pulled::Moved => {}

@@ -1,7 +1,7 @@
 //! When the old values of peers that keep reading outgrow their room, floods wait (I9).
 //!
 //! Such a peer may be behind only because routes come and go faster than we can send them. Shedding its
-//! old values would make it pay for that. So the node holds [markers](crate::flow::pacing) back until half of the
+//! old values would make it pay for that. So the node holds [pacing tokens](crate::flow::pacing) back until half of the
 //! room is free again: floods run out of credit, small changes go on, and the peers catch up.
 //! The least credit still adds thousands of routes a second for each peer, so those that announce a table are paused as well.
 //! Peers that are behind because their own windows or links are full are not waited for. They count as stalled from then on.

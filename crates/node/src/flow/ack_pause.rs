@@ -1,11 +1,11 @@
-//! Holds: for a moment no node acknowledges the routes of some peers, or of any.
+//! ACK pauses: for a moment no node acknowledges the routes of some peers, or of any.
 //!
 //! A withdraw barrier proves nothing of a route that changes while it runs (I8), so a peer could keep
-//! another's route alive by changing it faster than that. A shard's owner then asks for a hold, in which
-//! a barrier must come out quiet. No answer rests on a hold: one that leaks or runs out only costs time.
+//! another's route alive by changing it faster than that. A shard's owner then asks for an ACK pause, in which
+//! a barrier must come out quiet. No answer rests on an ACK pause: one that leaks or runs out only costs time.
 //!
 //! Input waits where it waits for credit, and all that we send goes on. A held session does not end
-//! by its FIN, its reset or a timer until the hold is over.
+//! by its FIN, its reset or a timer until the ACK pause is over.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -22,12 +22,12 @@ pub(crate) enum Whom {
 
 /// What one node asks of all. It is a lease, so a node that falls silent holds nobody for longer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hold {
+pub(crate) struct AckPause {
     pub(crate) whom: Whom,
     pub(crate) length: Duration,
 }
 
-/// The holds that a node keeps, each with its end.
+/// The ACK pauses that a node keeps, each with its end.
 #[derive(Clone, Default)]
 pub(crate) struct Held(pub(crate) Vec<(Whom, Instant)>);
 

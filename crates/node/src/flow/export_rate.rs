@@ -1,6 +1,6 @@
 //! How many routes the shards may postpone. Those have been acknowledged, so they must be exported within 30 s (P3).
 //!
-//! What a route costs depends on the clients and their policies, so only markers can tell. The routes of a flood
+//! What a route costs depends on the clients and their policies, so only pacing tokens can tell. The routes of a flood
 //! that find the shards full are decided at once, and each that is exported promptly makes room for more.
 
 use std::collections::VecDeque;
@@ -13,9 +13,9 @@ const POSTPONED_SECONDS: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct ExportRate {
-    /// How many routes had been decided before the last marker that was answered.
+    /// How many routes had been decided before the last pacing token that was answered.
     through: u64,
-    /// What the markers of the last second have added to that, and the sum.
+    /// What the pacing tokens of the last second have added to that, and the sum.
     lately: VecDeque<(Instant, u64)>,
     routes: u64,
     /// The highest sum in this flood. Nothing is exported while all routes are postponed.
@@ -23,7 +23,7 @@ pub(crate) struct ExportRate {
 }
 
 impl ExportRate {
-    /// A marker behind so many `decided` routes has waited for export `since` then.
+    /// A pacing token behind so many `decided` routes has waited for export `since` then.
     pub(crate) fn note_answer(&mut self, decided: u64, since: Instant, now: Instant) {
         let routes = decided.saturating_sub(self.through);
         self.through += routes;
@@ -54,7 +54,7 @@ impl ExportRate {
 }
 
 #[test]
-fn eight_seconds_of_export_may_be_postponed_until_a_marker_waits_in_vain() {
+fn eight_seconds_of_export_may_be_postponed_until_a_pacing_token_waits_in_vain() {
     let (mut rate, start) = (ExportRate::default(), Instant::now());
     let at = |tenths: u64| start + Duration::from_millis(100 * tenths);
     (1..=30).for_each(|it| rate.note_answer(100 * it, at(it - 1), at(it)));

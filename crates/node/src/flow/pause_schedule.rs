@@ -1,7 +1,7 @@
-//! When this node asks for a hold, and which ones it keeps. [`crate::flow::ack_pause`] says what they are for.
+//! When this node asks for an ACK pause, and which ones it keeps. [`crate::flow::ack_pause`] says what they are for.
 //!
-//! A hold begins with the peers that have lately flapped, and takes in all if a few barriers show that this
-//! will not do. Every node hears of every hold. Each may join the others' once, and after the last has
+//! An ACK pause begins with the peers that have lately flapped, and takes in all if a few barriers show that this
+//! will not do. Every node hears of every ACK pause. Each may join the others' once, and after the last has
 //! ended none asks for a while. So no peer can have everybody's input held for over a fifth of the time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use cluster::NodeId;
 
-use crate::flow::ack_pause::{Held, Hold, Whom};
+use crate::flow::ack_pause::{AckPause, Held, Whom};
 
 /// How long flappers alone are held, and for how many barriers: one is running, one brings what they had had
 /// acknowledged, one what was committing, and one is quiet. The others are for those that were named late.
@@ -19,7 +19,7 @@ const FLAPPERS_BARRIERS: u32 = 6;
 /// A flapper is named for so long, or several could take turns. More than so many are not worth naming.
 const NAMED_FOR: Duration = Duration::from_secs(10);
 const MOST_NAMED: usize = 64;
-/// A hold of all peers ends as soon as it has served. One that runs out is followed by one twice as long.
+/// An ACK pause of all peers ends as soon as it has served. One that runs out is followed by one twice as long.
 const FIRST_LEASE: Duration = Duration::from_millis(400);
 const MOST_DOUBLINGS: u32 = 3;
 /// The rest after holds of all peers is so many times as long as they were. Any hold waits out as long again.
@@ -39,7 +39,7 @@ struct Ours {
     barriers: u32,
 }
 
-/// The times in which some node or other has a hold of one kind, and the rests between them.
+/// The times in which some node or other has an ACK pause of one kind, and the rests between them.
 #[derive(Default)]
 struct Spells {
     since: Option<Instant>,
@@ -66,7 +66,7 @@ impl Spells {
 }
 
 #[derive(Default)]
-pub(crate) struct Holds {
+pub(crate) struct AckPauses {
     kept: BTreeMap<NodeId, (Whom, Instant)>,
     has_news: bool,
     of_any: Spells,
@@ -80,18 +80,18 @@ pub(crate) struct Holds {
     pub(crate) begun: u64,
 }
 
-impl Holds {
+impl AckPauses {
     /// Takes a node's hold in place of its last.
-    pub(crate) fn handle(&mut self, from: NodeId, hold: Option<Hold>, now: Instant) {
+    pub(crate) fn handle(&mut self, from: NodeId, pause: Option<AckPause>, now: Instant) {
         self.has_news = true;
-        match hold {
-            Some(Hold { whom, length }) => _ = self.kept.insert(from, (whom, now + length)),
+        match pause {
+            Some(AckPause { whom, length }) => _ = self.kept.insert(from, (whom, now + length)),
             None => _ = self.kept.remove(&from),
         }
         self.pass_time(now);
     }
 
-    /// Drops the holds of nodes that have left service.
+    /// Drops the ACK pauses of nodes that have left service.
     pub(crate) fn follow(&mut self, is_in_service: impl Fn(NodeId) -> bool) {
         let had = self.kept.len();
         self.kept.retain(|&node, _| is_in_service(node));
@@ -108,7 +108,7 @@ impl Holds {
     }
 
     /// Begins, widens or ends our hold. Returns what all nodes must be told, if anything.
-    pub(crate) fn step(&mut self, need: Need, now: Instant) -> Option<Option<Hold>> {
+    pub(crate) fn step(&mut self, need: Need, now: Instant) -> Option<Option<AckPause>> {
         self.pass_time(now);
         let named = match need {
             Need::None => return self.end(0),
@@ -143,7 +143,7 @@ impl Holds {
         });
         self.pass_time(now);
         let length = until - now;
-        Some(Some(Hold { whom, length }))
+        Some(Some(AckPause { whom, length }))
     }
 
     /// Adds to the flappers, and returns all unless they are too many.
@@ -157,7 +157,7 @@ impl Holds {
         (self.flappers.len() <= MOST_NAMED).then(|| self.flappers.keys().copied().collect())
     }
 
-    fn end(&mut self, failures: u32) -> Option<Option<Hold>> {
+    fn end(&mut self, failures: u32) -> Option<Option<AckPause>> {
         self.ours.take()?;
         self.failures = failures.min(MOST_DOUBLINGS);
         Some(None)
@@ -184,26 +184,28 @@ mod tests {
         [10, 0, 0, host].into()
     }
 
-    fn whom(told: Option<Option<Hold>>) -> Option<Whom> {
-        told.map(|hold| hold.unwrap().whom)
+    fn whom(told: Option<Option<AckPause>>) -> Option<Whom> {
+        told.map(|pause| pause.unwrap().whom)
     }
 
     #[test]
     fn flappers_are_held_first_and_everybody_only_if_that_does_not_do() {
-        let (mut holds, now) = (Holds::default(), Instant::now());
-        let step = |holds: &mut Holds, host| holds.step(Need::Flappers([peer(host)].into()), now);
+        let (mut ack_pauses, now) = (AckPauses::default(), Instant::now());
+        let step = |ack_pauses: &mut AckPauses, host| {
+            ack_pauses.step(Need::Flappers([peer(host)].into()), now)
+        };
         assert_eq!(
-            whom(step(&mut holds, 1)),
+            whom(step(&mut ack_pauses, 1)),
             Some(Whom::Peers([peer(1)].into()))
         );
-        assert_eq!(step(&mut holds, 1), None);
+        assert_eq!(step(&mut ack_pauses, 1), None);
         let both = Whom::Peers([peer(1), peer(2)].into());
-        assert_eq!(whom(step(&mut holds, 2)), Some(both.clone()));
-        (0..FLAPPERS_BARRIERS).for_each(|_| holds.count_barrier());
-        assert_eq!(whom(step(&mut holds, 2)), Some(Whom::All));
-        assert_eq!(holds.step(Need::None, now + 100 * STEP), Some(None));
-        holds.step(Need::None, now + 100 * STEP);
-        let next = holds.step(Need::Flappers([].into()), now + 200 * STEP);
+        assert_eq!(whom(step(&mut ack_pauses, 2)), Some(both.clone()));
+        (0..FLAPPERS_BARRIERS).for_each(|_| ack_pauses.count_barrier());
+        assert_eq!(whom(step(&mut ack_pauses, 2)), Some(Whom::All));
+        assert_eq!(ack_pauses.step(Need::None, now + 100 * STEP), Some(None));
+        ack_pauses.step(Need::None, now + 100 * STEP);
+        let next = ack_pauses.step(Need::Flappers([].into()), now + 200 * STEP);
         assert_eq!(
             whom(next),
             Some(both),
@@ -213,34 +215,34 @@ mod tests {
 
     #[test]
     fn the_hold_of_a_node_that_falls_silent_or_leaves_service_ends() {
-        let (mut holds, now) = (Holds::default(), Instant::now());
+        let (mut ack_pauses, now) = (AckPauses::default(), Instant::now());
         let (whom, length) = (Whom::All, FIRST_LEASE);
-        holds.handle(NodeId::of("b"), Some(Hold { whom, length }), now);
-        let held = holds.take_news().unwrap();
+        ack_pauses.handle(NodeId::of("b"), Some(AckPause { whom, length }), now);
+        let held = ack_pauses.take_news().unwrap();
         assert!(held.includes(peer(1), now) && !held.includes(peer(1), now + length));
-        holds.follow(|_| false);
-        assert!(!holds.take_news().unwrap().includes(peer(1), now));
+        ack_pauses.follow(|_| false);
+        assert!(!ack_pauses.take_news().unwrap().includes(peer(1), now));
     }
 
-    /// Each of sixteen nodes is served once its hold has lasted so many steps, and soon needs another.
+    /// Each of sixteen nodes is served once its ACK pause has lasted so many steps, and soon needs another.
     #[test]
     fn every_node_gets_its_holds_and_all_input_is_held_for_a_fifth_of_the_time_at_most() {
         for needed_steps in [3, 50, 1000, u32::MAX] {
             let mut now = Instant::now();
-            let mut nodes = Vec::from_iter((0..16).map(|_| (Holds::default(), 0, 0)));
+            let mut nodes = Vec::from_iter((0..16).map(|_| (AckPauses::default(), 0, 0)));
             let (mut held, mut held_steps, steps) = (Held::default(), 0, 200_000);
             for step in 0..steps {
                 now += STEP;
                 let mut told = Vec::new();
-                for (number, (holds, lasted, served)) in nodes.iter_mut().enumerate() {
-                    *lasted = (*lasted + 1) * u32::from(holds.ours.is_some());
+                for (number, (ack_pauses, lasted, served)) in nodes.iter_mut().enumerate() {
+                    *lasted = (*lasted + 1) * u32::from(ack_pauses.ours.is_some());
                     *served += usize::from(*lasted == needed_steps);
                     let needs = *lasted < needed_steps && step > 7 * number;
-                    let hold = holds.step(if needs { Need::All } else { Need::None }, now);
-                    told.extend(hold.map(|hold| (NodeId::of(&number.to_string()), hold)));
+                    let pause = ack_pauses.step(if needs { Need::All } else { Need::None }, now);
+                    told.extend(pause.map(|pause| (NodeId::of(&number.to_string()), pause)));
                 }
-                for (from, hold) in told {
-                    (nodes.iter_mut()).for_each(|it| it.0.handle(from, hold.clone(), now));
+                for (from, pause) in told {
+                    (nodes.iter_mut()).for_each(|it| it.0.handle(from, pause.clone(), now));
                 }
                 held = nodes[0].0.take_news().unwrap_or(held);
                 held_steps += usize::from(held.includes(peer(1), now));

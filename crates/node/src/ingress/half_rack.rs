@@ -1,6 +1,6 @@
 //! Whether a node that has lost one IP version is to announce the other, under `routed` steering (I15).
 //!
-//! The map has such a node as withdrawn, so it takes no part in [trials](super::rack_trial). It withdraws
+//! The map has such a node as withdrawn, so it takes no part in [failovers](super::rack_failover). It withdraws
 //! for one silent peer. But it may have been the only way in, so it comes back if two are silent without it.
 //! A silence brings it back only once, and has it withdraw ever more rarely. So neither peers that are dead
 //! nor one that pretends can keep its route flapping. Nor can a minority: returns that follow each other
@@ -11,12 +11,12 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use super::anycast::CONVERGENCE;
-use super::rack_trial::{AMENDS, REPORT_LASTS};
-use super::trial::REST;
+use super::failover::REST;
+use super::rack_failover::{BACKOFF_DECAY, REPORT_LASTS};
 
 /// By then a peer that the withdrawal has helped has been heard.
 const SHORTEST_WITHDRAWAL: Duration = CONVERGENCE.saturating_add(REST);
-/// After so many returns the next takes twice as many peers. One is forgotten in each [`AMENDS`].
+/// After so many returns the next takes twice as many peers. One is forgotten in each [`BACKOFF_DECAY`].
 const RETURNS_PER_DOUBLING: u32 = 3;
 
 struct Silence {
@@ -41,7 +41,7 @@ impl HalfRack {
     /// How many silent peers bring the route back, although they are a minority.
     fn quorum(&self, now: Instant) -> usize {
         let debt = (self.forgets_at).map_or(Duration::ZERO, |at| at.saturating_duration_since(now));
-        let returns = debt.div_duration_f64(AMENDS).ceil() as u32;
+        let returns = debt.div_duration_f64(BACKOFF_DECAY).ceil() as u32;
         2usize.saturating_pow(1 + returns / RETURNS_PER_DOUBLING)
     }
 
@@ -69,7 +69,8 @@ impl HalfRack {
             };
             let missing = self.silences.values().filter(misses_it).count();
             if missing >= self.quorum(now) {
-                self.forgets_at = Some(self.forgets_at.map_or(now, |at| at.max(now)) + AMENDS);
+                self.forgets_at =
+                    Some(self.forgets_at.map_or(now, |at| at.max(now)) + BACKOFF_DECAY);
             } else if missing <= (peers / 2).max(1) {
                 return true;
             }
@@ -98,7 +99,7 @@ impl HalfRack {
 mod tests {
     use super::*;
     use crate::clock::TICK;
-    use crate::ingress::trial::TRIAL;
+    use crate::ingress::failover::FAILOVER;
 
     /// How often the route is withdrawn in 90 s, and whether it is in the end. `is_silent` takes a peer's
     /// number, and whether the route is withdrawn.
@@ -154,7 +155,7 @@ mod tests {
         for (peers, expected) in [(2, 14), (100, 29)] {
             let mut rack = HalfRack::default();
             assert_eq!(returns(&mut rack, peers, start, hour), expected);
-            assert_eq!(returns(&mut rack, 2 * peers, start + hour, TRIAL), 1);
+            assert_eq!(returns(&mut rack, 2 * peers, start + hour, FAILOVER), 1);
         }
     }
 

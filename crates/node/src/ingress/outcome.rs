@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use cluster::{Fault, NodeId, Tenure};
 
+use super::failover::{FAILOVER, version};
 use super::probes::racks;
-use super::trial::{TRIAL, version};
 use crate::view::View;
 
 /// How long the evidence outlasts the failover. A rack that is still faulty fails over again well within this.
@@ -56,7 +56,7 @@ impl Outcome {
             // A peer waits for as long again (RFC 6298 section 5.5), and its first failover may bring a second.
             self.backoff_until = self
                 .backoff_until
-                .max(Some(now + (now - at).min(MEMORY) + TRIAL));
+                .max(Some(now + (now - at).min(MEMORY) + FAILOVER));
         }
     }
 

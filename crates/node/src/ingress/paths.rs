@@ -7,18 +7,18 @@ use cluster::{NodeId, PeerPath, PeerPaths};
 
 use super::anycast::Announcer;
 use super::probes::Reach;
-use super::vip::Door;
+use super::vip::VipPort;
 use crate::view::View;
 
 /// What the carrier, ARP and the uplinks say. Until there is a configuration, only the carrier is known.
 pub(crate) fn peer_paths(
     has_carrier: bool,
-    configured: Option<(&Door, &View)>,
+    configured: Option<(&VipPort, &View)>,
     announcer: &Announcer,
     now: Instant,
 ) -> PeerPaths {
     [true, false].map(|is_ipv4| {
-        let Some((door, View { config, me, .. })) = configured else {
+        let Some((vip_port, View { config, me, .. })) = configured else {
             return if has_carrier {
                 PeerPath::Unused
             } else {
@@ -31,7 +31,7 @@ pub(crate) fn peer_paths(
             None => PeerPath::Unused,
             Some(_) if !has_carrier => PeerPath::NoCarrier,
             Some(_) if own.is_some_and(|it| config.lacks_gateway(it, is_ipv4)) => PeerPath::Down,
-            Some(&service) if door.is_gateway_silent(service) => PeerPath::Down,
+            Some(&service) if vip_port.is_gateway_silent(service) => PeerPath::Down,
             Some(&service) if !announcer.hears_router(service, now) => PeerPath::Down,
             Some(_) => PeerPath::Up,
         }
@@ -39,12 +39,12 @@ pub(crate) fn peer_paths(
 }
 
 /// The peers on the link itself that have a connection, unless this node can serve others too.
-pub(crate) fn only_near_peers(door: &Door, view: &View) -> Vec<IpAddr> {
+pub(crate) fn only_near_peers(vip_port: &VipPort, view: &View) -> Vec<IpAddr> {
     let mut near = Vec::new();
-    for peer in door.directory.peers() {
+    for peer in vip_port.directory.peers() {
         if (view.config.steering.on_link.iter()).any(|it| it.contains(&peer)) {
             near.push(peer);
-        } else if !door.is_gateway_silent(peer) {
+        } else if !vip_port.is_gateway_silent(peer) {
             return Vec::new();
         }
     }
@@ -52,9 +52,13 @@ pub(crate) fn only_near_peers(door: &Door, view: &View) -> Vec<IpAddr> {
 }
 
 /// How far probes can go. Where `paths` name a fault already, they would add nothing.
-pub(crate) fn reach(paths: PeerPaths, door: &Door) -> [Reach; 2] {
+pub(crate) fn reach(paths: PeerPaths, vip_port: &VipPort) -> [Reach; 2] {
     [0, 1].map(|ip| match paths[ip] {
-        PeerPath::Up if door.gateways().any(|it| it.address.is_ipv4() == (ip == 0)) => {
+        PeerPath::Up
+            if vip_port
+                .gateways()
+                .any(|it| it.address.is_ipv4() == (ip == 0)) =>
+        {
             Reach::Router
         }
         PeerPath::Up => Reach::Segment,
@@ -65,21 +69,26 @@ pub(crate) fn reach(paths: PeerPaths, door: &Door) -> [Reach; 2] {
 impl super::Steering {
     /// ACKs reach a node with a deaf port over the nodes' own links, so they count only while probes find no fault.
     pub(super) fn handle_deliveries(&mut self, times: [Option<Instant>; 2], now: Instant) {
-        let Some((door, view)) = &mut self.door else {
+        let Some((vip_port, view)) = &mut self.vip_port else {
             return;
         };
         for &service in &view.config.router.addresses {
             let ip = usize::from(service.is_ipv6());
             if let Some(at) = times[ip].filter(|_| self.prober.path(ip, false) == PeerPath::Up) {
-                door.confirm_delivery(service, at, now);
+                vip_port.confirm_delivery(service, at, now);
             }
         }
     }
 
     /// A shadow sends no probes, so this is all that it knows before it is given sessions.
     pub(crate) fn first_out_of_reach(&self, peers: &[IpAddr], now: Instant) -> Option<IpAddr> {
-        let (door, view) = self.door.as_ref()?;
-        let paths = peer_paths(self.has_carrier, Some((door, view)), &self.announcer, now);
+        let (vip_port, view) = self.vip_port.as_ref()?;
+        let paths = peer_paths(
+            self.has_carrier,
+            Some((vip_port, view)),
+            &self.announcer,
+            now,
+        );
         let is_near = |peer| {
             self.has_carrier && (view.config.steering.on_link.iter()).any(|it| it.contains(peer))
         };

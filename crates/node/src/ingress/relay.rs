@@ -16,14 +16,14 @@ pub(crate) enum Relayed<B> {
     Inbound(B),
     /// A packet for a peer that does not answer its owner, with the owner's tenure when it was made.
     Outbound(Tenure, B),
-    /// From its owner to the doors: this peer's packets may not be getting across the segment.
+    /// From its owner to the ingress nodes: this peer's packets may not be getting across the segment.
     Stalled(IpAddr),
     Notice(Notice),
     Report(Report),
     /// It follows some packets, and asks for an `Echo` with its number.
     Mark(u64),
     Echo(u64),
-    /// From its owner to one door or rack: this peer's packets do not come, despite the detours.
+    /// From its owner to one ingress node or rack: this peer's packets do not come, despite the relays.
     Silent(IpAddr),
     /// They do, after all.
     Answered(IpAddr),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use super::trial::REST;
+use super::failover::REST;
 
 /// Those of this node's sessions, each with when it last reported its peer's silence.
 #[derive(Default)]

@@ -202,7 +202,7 @@ impl Applying {
             bus.requests.push_back(Request::Halt);
             return self.leave(bus);
         };
-        let writer = map.shards[rib::facts::WRITER_SHARD.index()];
+        let writer = map.shards[rib::roas_and_costs::WRITER_SHARD.index()];
         self.decisions.push(Entry::Map {
             index: map.version.index(),
             writer: map.tenure(writer.owner).map(|_| writer.epoch),
@@ -225,7 +225,9 @@ impl Applying {
     }
 
     fn speaks(&self) -> bool {
-        self.view.as_ref().is_none_or(|it| it.map.duty.speaks())
+        self.view
+            .as_ref()
+            .is_none_or(|it| it.map.cluster_mode.speaks())
     }
 
     /// Returns whether any message was about the copying of a Loc-RIB.

@@ -15,13 +15,13 @@ use std::time::Instant;
 use bgp::Dialect;
 use bytes::Bytes;
 use cluster::{Epoch, Holder, Lane, LogIndex, MapVersion, NodeId, PeerPaths, SlotId, Tenure};
-use rib::{Holds, LocRib, Pin, PolicyVersion, SessionId, Slice, Weight};
+use rib::{AdjRibOut, LocRib, Pin, PolicyVersion, SessionId, Slice, Weight};
 use serde::{Deserialize, Serialize};
 use wire::{GatewayState, Mac};
 
 use crate::directory::{Allowance, Listing};
 use crate::flow::ack_pause::Held;
-use crate::flow::pacing::{ByWork, Marker, Passed, Work};
+use crate::flow::pacing::{ByWork, PacingToken, Passed, Work};
 use crate::messages::copy_message::CopyMessage;
 use crate::messages::early_end::EarlyEnd;
 pub(crate) use crate::messages::encoded_order::EncodedOrder;
@@ -52,7 +52,7 @@ pub(crate) enum ToSteering {
     /// A frame that no group of sessions has claimed.
     Frame(Bytes, Via),
     /// A frame of a stalled session, for this standby to send, with the tenure in which it was made.
-    Detour(NodeId, Tenure, Bytes),
+    Relay(NodeId, Tenure, Bytes),
     /// The session of this peer has stalled.
     Stalled(IpAddr),
     Silent(Silence),
@@ -73,7 +73,7 @@ pub(crate) enum ToSteering {
 pub(crate) enum ToSessions {
     /// From steering: a frame that it has admitted, for a slot of this node.
     Frame(Bytes),
-    Ways(Ways),
+    DataPaths(DataPaths),
     /// A peer on the link itself is at this MAC.
     Neighbour(IpAddr, Mac),
     /// The fabric has found its way to this node again.
@@ -92,7 +92,7 @@ pub(crate) enum ToSessions {
     },
     Receipt(Receipt),
     Offer(Box<Offer>),
-    /// Of a stream of this node, with the ticket of its way to the standbys, or of another's.
+    /// Of a stream of this node, with the ticket of its path to the standbys, or of another's.
     Stream(News, Option<Ticket>),
     /// A standby holds all passes up to this ticket that it was sent.
     PassesHeld(NodeId, Ticket),
@@ -120,11 +120,11 @@ pub(crate) enum ToSessions {
     CutOffPeers(std::sync::Arc<std::collections::BTreeSet<std::net::IpAddr>>),
     /// The shards have taken in all that the group had fed when it began its checkpoint.
     CheckpointReached,
-    /// Every node has exported what the group had fed before this marker, as far as such work waits for that.
+    /// Every node has exported what the group had fed before this pacing token, as far as such work waits for that.
     Passed(Work, Passed),
     /// The round trip to the farthest node has changed to this.
     Distance(std::time::Duration),
-    /// A marker waits until the group has sent the Loc-RIB up to here.
+    /// A pacing token waits until the group has sent the Loc-RIB up to here.
     AwaitExport(LogIndex),
     /// The nodes whose feed takes no more.
     FullFeeds(Vec<NodeId>),
@@ -171,9 +171,9 @@ pub(crate) enum ToDeciding {
     Checkpoint {
         group: usize,
     },
-    Marker {
+    PacingToken {
         group: usize,
-        marker: Marker,
+        pacing_token: PacingToken,
     },
     Exported {
         group: usize,
@@ -213,13 +213,13 @@ pub(crate) enum ToApplying {
     PeerPaths(PeerPaths, [Option<bool>; 2], [bool; 2]),
     /// By IP version: the service address's route may not have crossed the fabric yet.
     NewRoutes([bool; 2]),
-    /// How much a returning node may have on its way, if the standbys' journals are short of the card.
+    /// How much a returning node may have on its way, if the standbys' journals are short of the NIC.
     Spare(Option<usize>),
     Sessions {
         group: usize,
         /// In seconds.
         longest_hold_time: u16,
-        /// By IP version, if it has peers beyond a router: when one last acknowledged bytes that took no detour.
+        /// By IP version, if it has peers beyond a router: when one last acknowledged bytes that took no relay.
         delivered_at: [Option<Option<Instant>>; 2],
         answers: [cluster::Answers; 2],
         census: cluster::PeerCensus,
@@ -235,14 +235,14 @@ pub(crate) enum ToExporting {
     Changed,
     /// The Loc-RIB is being copied afresh. The last one comes with it, if sessions may still need it.
     Replaced(Option<Box<LocRib>>),
-    Holdings(usize, Box<Holdings>),
+    PinnedViews(usize, Box<PinnedViews>),
     /// What routes take of the node's memory, without the sessions' output.
     RoutesBytes(usize),
     /// A joiner's question about old values, or a donor's answer.
     Past(CopyMessage),
 }
 
-/// How far export has got, from which owners tell their slots' floors.
+/// How far export has got, from which owners tell their slots' low watermarks.
 #[derive(Default)]
 pub(crate) struct Served {
     /// Indexes begin again in each.
@@ -255,12 +255,12 @@ pub(crate) struct Served {
 
 /// What the sessions of a group name, those that it copies included.
 #[derive(Default)]
-pub(crate) struct Holdings {
+pub(crate) struct PinnedViews {
     pub(crate) generation: u64,
     /// They will name no new view below this.
-    pub(crate) floor: LogIndex,
+    pub(crate) low_watermark: LogIndex,
     /// The same for the slots whose journals stand still, as this node or their owner is out of service.
-    pub(crate) unserved_floor: Option<LogIndex>,
+    pub(crate) unserved_low_watermark: Option<LogIndex>,
     /// By slot. None stands for what journals that stand still have yet to apply.
     pub(crate) pins: BTreeMap<Option<SlotId>, NamedPins>,
     pub(crate) versions: BTreeSet<PolicyVersion>,
@@ -276,7 +276,7 @@ pub(crate) type NewCopy = (SlotId, Epoch, Holder);
 /// A new copy, whose sessions may name what the node has never had or has forgotten.
 pub(crate) struct Joining {
     pub(crate) copy: NewCopy,
-    pub(crate) floor: LogIndex,
+    pub(crate) low_watermark: LogIndex,
     pub(crate) pins: BTreeSet<Pin>,
     pub(crate) versions: BTreeSet<PolicyVersion>,
 }
@@ -289,9 +289,9 @@ pub(crate) struct Listed {
     pub(crate) listing: Arc<Listing>,
 }
 
-/// What this node knows of its ways to peers.
+/// What this node knows of its paths to peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Ways {
+pub(crate) struct DataPaths {
     pub(crate) interface: wire::Interface,
     pub(crate) has_carrier: bool,
     pub(crate) gateways: Vec<GatewayState>,
@@ -307,7 +307,7 @@ pub(crate) struct Want {
     pub(crate) session: SessionId,
     pub(crate) peer: IpAddr,
     pub(crate) dialect: Dialect,
-    pub(crate) holds: Holds,
+    pub(crate) adj_rib_out: AdjRibOut,
     /// Counts the session's wants.
     pub(crate) number: u64,
 }
@@ -320,7 +320,7 @@ pub(crate) struct Offer {
     pub(crate) number: u64,
     pub(crate) slices: Vec<Slice>,
     /// What the peer holds once it has read them. None if it cannot be served, and must be closed.
-    pub(crate) holds: Option<Holds>,
+    pub(crate) adj_rib_out: Option<AdjRibOut>,
     pub(crate) invitation: Option<Invitation>,
 }
 
@@ -399,7 +399,7 @@ impl ToSteering {
     /// The bytes that a message holds beyond itself, and whether it must wake its reader.
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
-            ToSteering::Frame(frame, _) | ToSteering::Detour(.., frame) => (frame.len(), true),
+            ToSteering::Frame(frame, _) | ToSteering::Relay(.., frame) => (frame.len(), true),
             ToSteering::Stalled(_)
             | ToSteering::Silent(..)
             | ToSteering::Answered(_)
@@ -458,7 +458,7 @@ impl ToDeciding {
             | ToDeciding::Feed { .. }
             | ToDeciding::Drained
             | ToDeciding::Ended(_)
-            | ToDeciding::Marker { .. }
+            | ToDeciding::PacingToken { .. }
             | ToDeciding::Exported { .. }
             | ToDeciding::Checkpoint { .. } => (0, true),
         }
@@ -469,7 +469,7 @@ impl ToExporting {
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
             ToExporting::Past(message) => (message.bytes.len(), true),
-            ToExporting::Holdings(_, it) => {
+            ToExporting::PinnedViews(_, it) => {
                 let pins: usize = it.pins.values().map(|pins| pins.len()).sum();
                 (pins * size_of::<Pin>(), !it.joining.is_empty())
             }

@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use cluster::{Epoch, NodeId, SlotId, Tenure};
-use rib::{Delta, Holds, Layout, Uncut};
+use rib::{AdjRibOut, Delta, Layout, Uncut};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::encoded_order::EncodedOrder;
@@ -41,7 +41,7 @@ pub(crate) struct Pass {
     pub(crate) header: PassHeader,
     pub(crate) output: Uncut,
     /// What each member holds once it has read this.
-    pub(crate) holds: Holds,
+    pub(crate) adj_rib_out: AdjRibOut,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ impl News {
 
     pub(crate) fn encode(&self) -> EncodedOrder {
         let pass = self.pass.as_ref().map(|it| {
-            let holds = it.holds.since(&Holds::default());
-            (it.header.clone(), it.output.layout(), holds)
+            let adj_rib_out = it.adj_rib_out.since(&AdjRibOut::default());
+            (it.header.clone(), it.output.layout(), adj_rib_out)
         });
         let body = postcard::to_extend(&EncodedNews(self.stream, pass), Vec::with_capacity(256));
         let chunks = self.pass.iter().flat_map(|it| it.output.chunks());
@@ -99,13 +99,13 @@ impl News {
         let EncodedNews(stream, pass) =
             postcard::from_bytes(&order.body).expect("workers speak one version");
         let pass = pass.map(|(header, layout, delta)| {
-            let mut holds = Holds::default();
-            holds.apply(&delta);
+            let mut adj_rib_out = AdjRibOut::default();
+            adj_rib_out.apply(&delta);
             let output = Uncut::assemble(layout, order.chunks.into_iter());
             Arc::new(Pass {
                 header,
                 output,
-                holds,
+                adj_rib_out,
             })
         });
         News { stream, pass }

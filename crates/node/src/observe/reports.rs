@@ -53,16 +53,19 @@ pub struct Stats {
     /// The known peers whose tables it still awaits after a restart of the cluster.
     pub awaited_peers: u64,
     /// Its sessions whose peers have answered only since a standby has been sending for them.
-    pub detoured_sessions: u64,
+    #[serde(rename = "detoured_sessions")]
+    pub relayed_sessions: u64,
     /// The ways on which other nodes' probes do not reach it.
-    pub broken_ways: Vec<BrokenWay>,
+    #[serde(rename = "broken_ways")]
+    pub broken_data_paths: Vec<BrokenDataPath>,
     /// Under `routed`, its kernel has refused the `gateway_macs`, so forged ARP can end its uplinks.
     pub has_unpinned_gateways: bool,
 }
 
 /// A way that peers' packets take, and on which full-size probes are lost.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct BrokenWay {
+#[serde(rename = "BrokenWay")]
+pub struct BrokenDataPath {
     /// The node that sends them.
     pub from: String,
     /// The node that should get them.
@@ -91,11 +94,11 @@ impl Stats {
             add_up!(sum, part, Stats {
                 streaming_sessions,
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
-                held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes, standby_shards;
-                release, commit, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
+                held_down_peers, awaited_peers, relayed_sessions, unshared_route_bytes, standby_shards;
+                release, commit, longest_lag_s, counters, memory, broken_data_paths, has_unpinned_gateways
             });
             sum.commit = commit;
-            sum.broken_ways.extend(broken_ways);
+            sum.broken_data_paths.extend(broken_data_paths);
             sum.has_unpinned_gateways |= has_unpinned_gateways;
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));
             add_up!(sum.counters, counters, Counters {

@@ -54,7 +54,7 @@ impl End {
             session: SessionId(1),
             number,
             slices: vec![Slice { chunk, start, end }],
-            holds: None,
+            adj_rib_out: None,
         })));
         weak
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-pub use rib::facts::Producer;
+pub use rib::roas_and_costs::Producer;
 use serde::{Deserialize, Serialize};
 
 /// A peer that owes no End-of-RIB counts as done when its table has not grown for this long.

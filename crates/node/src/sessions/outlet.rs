@@ -8,16 +8,16 @@ use cluster::{Fault, NodeId, Role, slot_of};
 use wire::{Interface, Outgoing, Port};
 
 use crate::bus::{Address, Bus};
-use crate::messages::{ToSteering, Ways};
+use crate::messages::{DataPaths, ToSteering};
 use crate::rack_peers::RackPeers;
 use crate::segments::{Outbound, TTL, layout};
 use crate::view::View;
 
 pub(super) struct Outlet {
-    /// It holds no door, and asks for no gateway.
+    /// It holds no VIP, and asks for no gateway.
     pub(super) port: Port,
     pub(super) rack_peers: RackPeers,
-    ways: Ways,
+    data_paths: DataPaths,
     wakes_peers: bool,
     /// As steering was last told, by IP version.
     delivered_at: [Option<Instant>; 2],
@@ -30,9 +30,9 @@ impl Outlet {
         Outlet {
             port: Port::new(layout(interface.mac, Vec::new(), &view.config)),
             rack_peers: RackPeers::default(),
-            ways: Ways {
+            data_paths: DataPaths {
                 interface,
-                ..Ways::default()
+                ..DataPaths::default()
             },
             wakes_peers: false,
             delivered_at: [None; 2],
@@ -41,16 +41,24 @@ impl Outlet {
     }
 
     pub(super) fn follow(&mut self, view: &View) {
-        let gateways = self.ways.gateways.iter().map(|it| it.address).collect();
-        self.port
-            .set_layout(layout(self.ways.interface.mac, gateways, &view.config));
-        self.port.copy_gateways(&self.ways.gateways);
+        let gateways = self
+            .data_paths
+            .gateways
+            .iter()
+            .map(|it| it.address)
+            .collect();
+        self.port.set_layout(layout(
+            self.data_paths.interface.mac,
+            gateways,
+            &view.config,
+        ));
+        self.port.copy_gateways(&self.data_paths.gateways);
         self.wakes_peers = view.config.steering.wake_peers;
     }
 
-    pub(super) fn handle_ways(&mut self, ways: Ways, view: &View) {
-        self.rack_peers.subnet = ways.subnet;
-        self.ways = ways;
+    pub(super) fn handle_data_paths(&mut self, data_paths: DataPaths, view: &View) {
+        self.rack_peers.subnet = data_paths.subnet;
+        self.data_paths = data_paths;
         self.follow(view);
     }
 
@@ -63,7 +71,7 @@ impl Outlet {
 
     /// An ACK from behind a gateway shows that the gateway forwards (RFC 4861 section 7.3.1).
     pub(super) fn report_deliveries(&mut self, delivered_at: [Option<Instant>; 2], bus: &mut Bus) {
-        let is_wanted = self.ways.gateways.iter().any(|it| it.has_missed);
+        let is_wanted = self.data_paths.gateways.iter().any(|it| it.has_missed);
         if is_wanted && delivered_at != self.delivered_at && bus.has_room(Address::Steering) {
             self.delivered_at = delivered_at;
             bus.tell_steering(ToSteering::Delivered(delivered_at));
@@ -72,18 +80,18 @@ impl Outlet {
 
     /// Whether this node knows that its way to `peer` is down.
     pub(super) fn is_cut_off_from(&self, peer: IpAddr) -> bool {
-        !self.ways.has_carrier || self.port.misses_gateway_to(peer)
+        !self.data_paths.has_carrier || self.port.misses_gateway_to(peer)
     }
 
     /// Whether that may hold for any peer.
     pub(super) fn has_cut(&self) -> bool {
         let versions = [IpAddr::from([0; 4]), IpAddr::from([0u8; 16])];
-        !self.ways.has_carrier || versions.iter().any(|&it| self.port.is_gateway_silent(it))
+        !self.data_paths.has_carrier || versions.iter().any(|&it| self.port.is_gateway_silent(it))
     }
 
     pub(super) fn send(&mut self, outbound: Outbound, view: &View, bus: &mut Bus, now: Instant) {
         let standby = match &outbound {
-            Outbound::Detour(turn, transmit, _) => relay_for(*turn, transmit.dst.ip(), view),
+            Outbound::Relay(turn, transmit, _) => relay_for(*turn, transmit.dst.ip(), view),
             &Outbound::Bfd(packet, Some(turn)) => {
                 let relays = relays(packet.peer, view);
                 relays.get(turn % relays.len().max(1)).copied()
@@ -97,12 +105,12 @@ impl Outlet {
             port.doubt_neighbour(peer, frames, now);
         }
         match outbound {
-            Outbound::Detour(_, transmit, password) if let Some((standby, tenure)) = standby => {
+            Outbound::Relay(_, transmit, password) if let Some((standby, tenure)) = standby => {
                 for frame in port.frames_to_relay(transmit, TTL, password.as_deref()) {
-                    bus.tell_steering(ToSteering::Detour(standby, tenure, frame.into()));
+                    bus.tell_steering(ToSteering::Relay(standby, tenure, frame.into()));
                 }
             }
-            Outbound::Segment(transmit, password) | Outbound::Detour(_, transmit, password) => {
+            Outbound::Segment(transmit, password) | Outbound::Relay(_, transmit, password) => {
                 port.send(transmit, TTL, password, frames, now)
             }
             Outbound::Bfd(packet, _) if let Some((standby, _)) = standby => {
@@ -153,12 +161,14 @@ fn relay_for(turn: usize, peer: IpAddr, view: &View) -> Option<NodeId> {
     rest.rotate_left(first);
     let is_beyond_cut = |&id: &NodeId| id != view.me && view.may_be_beyond_cut_with(id, peer);
     rest.extend(view.map.in_service().filter(is_beyond_cut));
-    let mut ways = relays
+    let mut data_paths = relays
         .iter()
         .map(Some)
         .chain([None])
         .chain(rest.iter().map(Some));
-    ways.nth(turn % (relays.len() + 1 + rest.len()))?.copied()
+    data_paths
+        .nth(turn % (relays.len() + 1 + rest.len()))?
+        .copied()
 }
 
 fn is_fit(node: NodeId, view: &View) -> bool {
@@ -186,7 +196,7 @@ fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
         let other = others[usize::from(slot_of(peer).0) % others.len()];
         relays.insert(relays.len().min(1), other);
     }
-    // Where most nodes have lost an IP version, they lose only their doors, and the rest send for them.
+    // Where most nodes have lost an IP version, they lose only their VIPs, and the rest send for them.
     let is_whole = |id: &NodeId| view.map.role(*id) == Role::Full;
     let is_faulty = view
         .map
@@ -247,9 +257,13 @@ mod tests {
 
         // Our own port's turn comes next, and then that of each other node.
         let view = view_of([7; 5], &[]);
-        let ways = Vec::from_iter((0..10).map(|turn| relay_for(turn, peer, &view)));
-        assert_eq!(ways[..3], [Some(id(1)), Some(id(2)), None]);
-        assert!([3, 4].iter().all(|&n| ways[3..5].contains(&Some(id(n)))));
-        assert_eq!(ways[..5], ways[5..]);
+        let data_paths = Vec::from_iter((0..10).map(|turn| relay_for(turn, peer, &view)));
+        assert_eq!(data_paths[..3], [Some(id(1)), Some(id(2)), None]);
+        assert!(
+            [3, 4]
+                .iter()
+                .all(|&n| data_paths[3..5].contains(&Some(id(n))))
+        );
+        assert_eq!(data_paths[..5], data_paths[5..]);
     }
 }

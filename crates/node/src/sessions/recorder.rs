@@ -179,7 +179,7 @@ impl Recorder {
     }
 
     pub(crate) fn lag_s(&self, session: &Session, clock: WallClock, now: Instant) -> f64 {
-        let held = session.holds().reached();
+        let held = session.adj_rib_out().reached();
         let missed = self.marks.partition_point(|&(index, _)| index <= held);
         let mark = self.marks.get(missed);
         let is_served = session.replica.phase.established().is_some() && !is_sent_nothing(session);
@@ -210,7 +210,7 @@ fn thinned(marks: &[(LogIndex, Instant)], now: Instant) -> Vec<(LogIndex, Instan
 /// Whether the peer holds no route and may have none. It then has no view.
 fn is_sent_nothing(session: &Session) -> bool {
     let rejects_all = |peer: &Peer| peer.group.export.constant() == Some(Verdict::Reject);
-    session.holds().holds_nothing() && session.peer.as_ref().is_some_and(rejects_all)
+    session.adj_rib_out().holds_nothing() && session.peer.as_ref().is_some_and(rejects_all)
 }
 
 #[cfg(test)]

@@ -142,7 +142,7 @@ impl Sample {
                 Stage::Probing(..) => return Some(false),
                 Stage::Decided(index) => Stage::Exporting(next_reader(slots, turn)?, index),
                 Stage::Exporting(peer, index) => match find(peer)? {
-                    session if session.holds().reached() < index => return Some(false),
+                    session if session.adj_rib_out().reached() < index => return Some(false),
                     session => Stage::Sending(peer, session.fsm.proposed().written()),
                 },
                 Stage::Sending(peer, end) => {
@@ -157,7 +157,7 @@ impl Sample {
 /// The next of the sessions that hold a table.
 fn next_reader(slots: &impl Served, turn: &mut usize) -> Option<Peer> {
     let holds_table =
-        |s: &&Session| s.holds().has_first_table() && s.holds().reached() > LogIndex(0);
+        |s: &&Session| s.adj_rib_out().has_first_table() && s.adj_rib_out().reached() > LogIndex(0);
     let readers = || slots.sessions().filter(holds_table);
     *turn = (*turn + 1).checked_rem(readers().count())?;
     readers().nth(*turn).map(name)

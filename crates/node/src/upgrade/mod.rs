@@ -16,7 +16,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use bgp::Dialect;
 pub use comparison::{Comparer, Digester};
-use rib::{Holds, OwnRouteUpdates, Slice, TargetFilter};
+use rib::{AdjRibOut, OwnRouteUpdates, Slice, TargetFilter};
 
 use crate::view::View;
 
@@ -28,7 +28,7 @@ pub struct Departure {
     pub(crate) routes: Option<handover::Position>,
     pub(crate) output: Vec<Slice>,
     /// Set if it is established. The filter is that of all the memberships that it has sent.
-    pub(crate) served: Option<(Dialect, Holds, Option<TargetFilter>)>,
+    pub(crate) served: Option<(Dialect, AdjRibOut, Option<TargetFilter>)>,
 }
 
 impl Departure {
@@ -54,11 +54,11 @@ impl Departure {
     pub fn into_parcel(mut self) -> handover::Parcel {
         let mut output = Vec::from_iter(self.output.iter().map(Slice::bytes)).concat();
         let connection = self.session.connection.get_or_insert_default();
-        if let Some((dialect, holds, _)) = &self.served {
+        if let Some((dialect, adj_rib_out, _)) = &self.served {
             [self.session.owed_end_of_rib, self.session.owed_refresh] =
-                holds.owed().map(terms::numbers);
-            self.session.awaits_memberships = holds.awaits_memberships();
-            let own = OwnRouteUpdates::new(&self.config, self.peer, dialect, holds.owed()[0]);
+                adj_rib_out.owed().map(terms::numbers);
+            self.session.awaits_memberships = adj_rib_out.awaits_memberships();
+            let own = OwnRouteUpdates::new(&self.config, self.peer, dialect, adj_rib_out.owed()[0]);
             connection.own_route_bytes = Some(own.to_portable.len() as u32);
             output.extend(own.to_portable);
         }

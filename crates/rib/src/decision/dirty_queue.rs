@@ -1,7 +1,7 @@
 //! The routes that wait to be decided, each listed once, the oldest change first.
 //!
 //! Those that wait for a *withdraw barrier* have a list of their own. A barrier asks every node for
-//! all the input that it has acknowledged, and `proof` says what follows from that (I8).
+//! all the input that it has acknowledged, and `confirmation` says what follows from that (I8).
 //!
 //! Where routes [can move](TableFormat::can_move), a barrier finishes only when the routes that it
 //! brought have had their turn. Otherwise a withdrawal would overtake the route that replaces it.

@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 use bgp::Payload;
 
 use super::{
+    confirmation::{Confirmations, Stamp},
     dirty_queue::DirtyQueue,
-    proof::{Proofs, Stamp},
     store::{Candidate, SourceId, Store},
 };
 use crate::{Decision, PolicyVersion, best::Merit, family::TableFormat, selection::Choice};
@@ -110,13 +110,13 @@ impl<F: TableFormat> Entry<F> {
         &mut self,
         (key, source): (&F::Key, SourceId),
         (store, scope): (&Store, Scope),
-        proofs: &mut Proofs<F>,
+        confirmations: &mut Confirmations<F>,
         dirty_queue: &mut DirtyQueue<F>,
     ) {
         let mut stamp = self.stamp;
         let is_current = || self.is_current(store, scope);
-        proofs.note_input(key, &mut stamp, is_current, dirty_queue);
-        proofs.blame(key, stamp, || store.source(source).address, dirty_queue);
+        confirmations.note_input(key, &mut stamp, is_current, dirty_queue);
+        confirmations.blame(key, stamp, || store.source(source).address, dirty_queue);
         self.stamp = stamp;
     }
 
@@ -126,7 +126,7 @@ impl<F: TableFormat> Entry<F> {
         &mut self,
         key: &F::Key,
         (store, scope, path_count): (&mut Store, Scope, &mut usize),
-        proofs: &mut Proofs<F>,
+        confirmations: &mut Confirmations<F>,
         dirty_queue: &mut DirtyQueue<F>,
     ) -> bool {
         if !self.paths.iter().any(|it| store.is_over(it, scope.0)) {
@@ -137,7 +137,7 @@ impl<F: TableFormat> Entry<F> {
         store.drop_ended(&mut self.paths, scope.0);
         *path_count += self.paths.len();
         if counts {
-            proofs.note_input(key, &mut self.stamp, || false, dirty_queue);
+            confirmations.note_input(key, &mut self.stamp, || false, dirty_queue);
         }
         counts
     }

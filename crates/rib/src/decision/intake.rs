@@ -13,7 +13,7 @@ use super::{
     table::PathTable,
 };
 use crate::{
-    Facts, LogIndex, Malformed, PolicyVersion, SessionId, ShardId, Source,
+    LogIndex, Malformed, PolicyVersion, RoasAndCosts, SessionId, ShardId, Source,
     family::TableFormat,
     import::{Buffers, Import},
     limits::SEARCHED_PER_BYTE,
@@ -192,7 +192,7 @@ impl Intake<'_> {
             }
             held.note_recent(&route.key);
             match import.and_then(|it| {
-                let rules = (it, &**held.basis.facts_of(&route.key));
+                let rules = (it, &**held.basis.roas_and_costs_of(&route.key));
                 classes.set_for::<F>(version, &route.key, &mut attrs, rules, buffers, store)
             }) {
                 Some(set) => {
@@ -235,7 +235,7 @@ impl Classes {
         version: PolicyVersion,
         key: &F::Key,
         attrs: &mut Option<&[u8]>,
-        (import, facts): (&Import<'_>, &Facts),
+        (import, roas_and_costs): (&Import<'_>, &RoasAndCosts),
         buffers: &mut Buffers,
         store: &mut Store,
     ) -> Option<&Set> {
@@ -245,7 +245,7 @@ impl Classes {
                 self.cost_bytes += import.policy.cost_of_class();
                 guard::confirm(|| {
                     guard::run(|| {
-                        let to = import.validated(Destination::of::<F>(key), bytes, facts);
+                        let to = import.validated(Destination::of::<F>(key), bytes, roas_and_costs);
                         import.policy.class(*validated.insert(to))
                     })
                 })
@@ -253,11 +253,17 @@ impl Classes {
             false => Ok(0),
         };
         let class = class.map_err(|bug| refuse(bug, key, attrs, import, store));
-        let class = (version, facts.version(), class.ok()?);
+        let class = (version, roas_and_costs.version(), class.ok()?);
         let known = self.sets.iter().position(|&(known, _)| known == class);
         let offset = known.unwrap_or_else(|| {
             let to = validated.unwrap_or_else(|| Destination::of::<F>(key));
-            let set = judge((key, to, age), attrs, (import, facts), buffers, store);
+            let set = judge(
+                (key, to, age),
+                attrs,
+                (import, roas_and_costs),
+                buffers,
+                store,
+            );
             self.cost_bytes += import.policy.cost_of_run(bytes.len());
             if self.sets.is_empty() {
                 self.first_cost_bytes = self.cost_bytes;
@@ -285,7 +291,7 @@ impl Classes {
 pub(super) fn judge(
     (key, to, age): (&dyn std::fmt::Display, Destination, Age),
     attrs: &mut Option<&[u8]>,
-    (import, facts): (&Import<'_>, &Facts),
+    (import, roas_and_costs): (&Import<'_>, &RoasAndCosts),
     buffers: &mut Buffers,
     store: &mut Store,
 ) -> Option<Set> {
@@ -294,7 +300,7 @@ pub(super) fn judge(
         .then(|| store.hold_received(buffers.received(import.source, bytes), age));
     let set = guard::confirm(|| {
         let lent = &mut *buffers;
-        let imported = guard::run(move || import.run((to, facts), bytes, lent));
+        let imported = guard::run(move || import.run((to, roas_and_costs), bytes, lent));
         let set = imported.map(|it| it.map(|it| store.hold_set(it, age, received.as_ref())));
         buffers.misses.keep_if(set.is_ok());
         set.inspect_err(|bug| buffers.renew(bug))

@@ -8,16 +8,16 @@
 //! A shard's owner owns that shard of every family. Each family has a `table` of its own, and all
 //! share the `store` of sources and attribute sets.
 
+mod buckets;
+mod confirmation;
 mod crowds;
 mod dirty_queue;
 mod entry;
-mod homes;
 mod import_rules;
 mod intake;
 mod isolate;
 mod path_ids;
 mod postponed;
-mod proof;
 mod ranker;
 mod reconsider;
 mod renumber;
@@ -390,7 +390,7 @@ impl Shards {
         loc_rib: impl FnOnce() -> L,
     ) -> Option<Bytes> {
         let loc_rib = self.fill_batch(max_routes).then(loc_rib)?;
-        each_table!(&mut self.batch.parts, (F, family, part) => homes::place(part, loc_rib.tables.of::<F>(family), &loc_rib));
+        each_table!(&mut self.batch.parts, (F, family, part) => buckets::place(part, loc_rib.tables.of::<F>(family), &loc_rib));
         drop(loc_rib);
         Some(self.batch.take())
     }
@@ -456,7 +456,7 @@ impl Shards {
         each.iter().sum()
     }
 
-    /// The peers that have lately changed a route which wants a hold.
+    /// The peers that have lately changed a route which wants an ACK pause.
     pub fn flappers(&self) -> impl Iterator<Item = std::net::IpAddr> {
         let each = each_table!(&self.tables, table => &table.dirty_queue.flappers);
         each.into_iter().flatten().copied()
@@ -500,19 +500,19 @@ impl Shards {
         with_format!(key.family(), F => {
             let (family, key) = (key.family(), typed::<F>(&key));
             let held = self.tables.of::<F>(family).shard(F::shard(&key));
-            held.map_or_else(Vec::new, |held| self.compare::<F>((&key, held.paths(&key)), (held.version(), held.basis.facts_of(&key)), location, copy))
+            held.map_or_else(Vec::new, |held| self.compare::<F>((&key, held.paths(&key)), (held.version(), held.basis.roas_and_costs_of(&key)), location, copy))
         })
     }
 
     fn compare<F: Format>(
         &self,
         (key, paths): (&F::Key, &[Candidate<F::Payload>]),
-        (version, facts): (PolicyVersion, &crate::Facts),
+        (version, roas_and_costs): (PolicyVersion, &crate::RoasAndCosts),
         location: LocationId,
         mut copy: impl FnMut(&[u8]) -> Option<Vec<u8>>,
     ) -> Vec<Explained> {
         let locations = &self.rules.get(version).config.locations;
-        let facts = facts.for_family(F::family(key));
+        let roas_and_costs = roas_and_costs.for_family(F::family(key));
         let elsewhere = locations.iter().skip(1).find(|named| named.id == location);
         let live = paths
             .iter()
@@ -523,7 +523,7 @@ impl Shards {
             if let Some(location) = elsewhere
                 && let Ok(attrs) = AttrView::new(self.store.path(path).attrs)
             {
-                contender.ties.igp_cost = facts.cost(location, attrs.next_hop());
+                contender.ties.igp_cost = roas_and_costs.cost(location, attrs.next_hop());
             }
             contender
         };

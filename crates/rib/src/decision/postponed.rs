@@ -5,7 +5,7 @@
 //! *gathers* until the floods pause, waits for a withdraw barrier, and then queues them in the order of the
 //! [`Round`], as far as sweeps may go. That barrier has proven most of its decisions, so they need no fallback.
 //!
-//! A postponed route counts as queued, so proofs and policy versions treat it like any that waits for its turn.
+//! A postponed route counts as queued, so confirmations and policy versions treat it like any that waits for its turn.
 //! Input that is no part of a flood has it decided at once (I11).
 //!
 //! An End-of-RIB must not pass a postponed route. So the log states for each shard an index, and the shard
@@ -28,7 +28,7 @@ use crate::{
     batch::PartWriter,
     family::TableFormat,
     limits::{GATHERING_COOLS, LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES, PROVING_COOLS},
-    loc_rib::{Home, Table},
+    loc_rib::{Bucket, Table},
 };
 
 /// One shard's part.
@@ -64,7 +64,7 @@ impl<F: TableFormat> Postponed<F> {
         &mut self,
         (key, is_queued): (&F::Key, &mut bool),
         counts: bool,
-        home: impl FnOnce() -> Home,
+        bucket: impl FnOnce() -> Bucket,
         queue: &mut DirtyQueue<F>,
     ) {
         let was_queued = std::mem::replace(is_queued, *is_queued || counts);
@@ -78,7 +78,7 @@ impl<F: TableFormat> Postponed<F> {
                 && self.statement == Statement::InForce
                 && self.len() < queue.most_postponed.unwrap_or(POSTPONED_ROUTES);
             match may_wait {
-                true => self.gathered.push(round::listed::<F>(home(), key)),
+                true => self.gathered.push(round::listed::<F>(bucket(), key)),
                 false => queue.changed.push_back(key.clone()),
             }
         }

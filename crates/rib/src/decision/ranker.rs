@@ -18,7 +18,7 @@ use super::{
     turns::Turns,
 };
 use crate::{
-    DecisionWriter, Facts, Step,
+    DecisionWriter, RoasAndCosts, Step,
     best::{self, Contender, Shortlist},
     export::MembershipRules,
     limits::{KNOWN_NEXT_HOPS, MANY_CONTENDERS},
@@ -39,7 +39,7 @@ pub(super) struct Ranker {
     /// The costs of the next hops that have come up, from each location in turn.
     known_costs: HashMap<IpAddr, Box<[u32]>, SecretHash>,
     /// What those were taken from, besides the configuration.
-    facts: Arc<Facts>,
+    roas_and_costs: Arc<RoasAndCosts>,
     /// The paths that some location may choose, the greatest merit first, and their costs.
     field: Vec<Contender>,
     costs: Vec<u32>,
@@ -104,7 +104,7 @@ impl Ranker {
             config: Arc::clone(config),
             depth: depths.max().unwrap_or(1).into(),
             known_costs: HashMap::default(),
-            facts: Arc::default(),
+            roas_and_costs: Arc::default(),
             field: Vec::new(),
             costs: Vec::new(),
             left: Vec::new(),
@@ -122,13 +122,13 @@ impl Ranker {
         (self.depth > 1).then(|| PathIds::read(choice, &self.locations, &self.config.locations))
     }
 
-    /// Says which facts the next route goes by.
+    /// Says which ROAs and costs the next route goes by.
     #[inline]
-    pub(super) fn go_by(&mut self, facts: &Arc<Facts>, family: bgp::Family) {
-        let version = facts.for_family(family).version();
-        if self.facts.version() != version && self.config.learns_igp() {
-            self.facts = match version == facts.version() {
-                true => Arc::clone(facts),
+    pub(super) fn go_by(&mut self, roas_and_costs: &Arc<RoasAndCosts>, family: bgp::Family) {
+        let version = roas_and_costs.for_family(family).version();
+        if self.roas_and_costs.version() != version && self.config.learns_igp() {
+            self.roas_and_costs = match version == roas_and_costs.version() {
+                true => Arc::clone(roas_and_costs),
                 false => Arc::default(),
             };
             self.known_costs.clear();
@@ -228,7 +228,9 @@ impl Ranker {
                 for offset in (0..paths.len()).filter(|&it| is_admitted(it)) {
                     let mut path = store.contender(offset, &paths[offset]);
                     let next_hop = store.next_hop(&paths[offset]);
-                    path.ties.igp_cost = self.facts.cost(&self.config.locations[number], next_hop);
+                    path.ties.igp_cost = self
+                        .roas_and_costs
+                        .cost(&self.config.locations[number], next_hop);
                     self.left.push(path);
                 }
                 best::eliminate(&mut self.left, |_, _| {});
@@ -276,7 +278,10 @@ impl Ranker {
             guard::progress();
             let next_hop = store.next_hop(&paths[contender.offset]);
             let costs = self.known_costs.entry(next_hop).or_insert_with(|| {
-                let (locations, reach) = (self.config.locations.iter(), self.facts.reach(next_hop));
+                let (locations, reach) = (
+                    self.config.locations.iter(),
+                    self.roas_and_costs.reach(next_hop),
+                );
                 locations
                     .map(|location| reach.cost(location, next_hop))
                     .collect()

@@ -1,10 +1,10 @@
-//! Bringing shards up to new [facts](crate::facts), without reading them again.
+//! Bringing shards up to new [ROAs and costs](crate::roas_and_costs), without reading them again.
 //!
 //! A path whose import policy asks for its validity keeps its attributes as they were received, and is
 //! imported again from those. A path that is refused for now is *dormant*:
 //! its shard keeps it apart from those that are weighed.
 //!
-//! All paths of a route go from one version of the facts to the next in one step, and its input is
+//! All paths of a route go from one version of the ROAs and costs to the next in one step, and its input is
 //! imported by the old version until then. A mixture could leave a route without any path although each
 //! version gives it one (I8). That step counts as input, and is paced like any sweep.
 
@@ -22,13 +22,13 @@ use super::{
     store::{Candidate, Set, SourceId, Store},
 };
 use crate::{
-    Facts, LocRib, PolicyVersion, SessionId, ShardId,
-    facts::{Producer, RoaState},
+    LocRib, PolicyVersion, RoasAndCosts, SessionId, ShardId,
     family::TableFormat,
     import::{Buffers, Import},
     key_map::KeyMap,
     limits::{MANY_RECONSIDERED, RECONSIDERED_BYTES},
     pool::PoolId,
+    roas_and_costs::{Producer, RoaState},
     secret::SecretHash,
     tables::each_table,
 };
@@ -42,45 +42,45 @@ const SET_BYTES: usize = 128;
 /// The sets that are kept for other routes with the same attributes.
 const REMEMBERED_SETS: usize = 64;
 
-/// Standbys in which new facts touch [`MANY_RECONSIDERED`] may be far ahead of the shards' owners, whom the pace
+/// Standbys in which new ROAs and costs touch [`MANY_RECONSIDERED`] may be far ahead of the shards' owners, whom the pace
 /// holds back, for so many calls of [`Shards::cool`]. No sweep lasts longer.
 const LEAD_TICKS: u32 = 200;
 
-/// The facts that a shard's routes go by, and its dormant paths.
+/// The ROAs and costs that a shard's routes go by, and its dormant paths.
 #[derive(Clone, Default)]
 pub(super) struct Basis<F: TableFormat> {
-    facts: Arc<Facts>,
+    roas_and_costs: Arc<RoasAndCosts>,
     transition: Option<Transition<F>>,
     dormant: KeyMap<F, Vec<Candidate<F::Payload>>>,
 }
 
 #[derive(Clone)]
 struct Transition<F: TableFormat> {
-    former: Arc<Facts>,
+    former: Arc<RoasAndCosts>,
     has_new_costs: bool,
     /// The routes that still go by the former, in falling order.
     left: Vec<F::Key>,
 }
 
 impl<F: TableFormat> Basis<F> {
-    pub(super) fn new(facts: &Arc<Facts>) -> Self {
+    pub(super) fn new(roas_and_costs: &Arc<RoasAndCosts>) -> Self {
         Basis {
-            facts: Arc::clone(facts),
+            roas_and_costs: Arc::clone(roas_and_costs),
             ..Basis::default()
         }
     }
 
     #[inline]
-    pub(super) fn facts_of(&self, key: &F::Key) -> &Arc<Facts> {
+    pub(super) fn roas_and_costs_of(&self, key: &F::Key) -> &Arc<RoasAndCosts> {
         match &self.transition {
             Some(it) if it.left.binary_search_by(|other| key.cmp(other)).is_ok() => &it.former,
-            _ => &self.facts,
+            _ => &self.roas_and_costs,
         }
     }
 
-    /// That of the oldest facts that some route goes by.
+    /// That of the oldest ROAs and costs that some route goes by.
     fn version(&self) -> LogIndex {
-        (self.transition.as_ref()).map_or(self.facts.version(), |it| it.former.version())
+        (self.transition.as_ref()).map_or(self.roas_and_costs.version(), |it| it.former.version())
     }
 
     pub(super) fn add_dormant(
@@ -141,39 +141,39 @@ impl<F: TableFormat> Basis<F> {
     }
 }
 
-/// The facts that all shards are on their way to.
+/// The ROAs and costs that all shards are on their way to.
 #[derive(Default)]
 pub(super) struct Reconsidering {
-    pub(super) newest: Arc<Facts>,
+    pub(super) newest: Arc<RoasAndCosts>,
     /// The newest, unless too many versions are in use.
-    target: Arc<Facts>,
+    target: Arc<RoasAndCosts>,
     /// The shards that may not have reached that, the next one first.
     behind: Vec<ShardId>,
     /// How many routes of standbys have lately changed, and for how long that is remembered.
     lead: (usize, u32),
-    /// What has become of a set, by its session, the versions of the policy and the facts, and the class.
+    /// What has become of a set, by its session, the versions of the policy and the ROAs and costs, and the class.
     /// A set belongs to one family, as its [`Age`](super::store::Age) is part of its identity.
     made: HashMap<(PoolId, SessionId, PolicyVersion, LogIndex, u64), Set, SecretHash>,
 }
 
 impl Shards {
-    /// Takes note of the facts in the log.
-    pub fn follow_facts(&mut self, loc_rib: &LocRib) {
-        let facts = loc_rib.facts();
-        if facts.version() > self.reconsidering.newest.version() && loc_rib.is_ready() {
-            self.reconsidering.newest = Arc::clone(facts);
+    /// Takes note of the ROAs and costs in the log.
+    pub fn follow_roas_and_costs(&mut self, loc_rib: &LocRib) {
+        let roas_and_costs = loc_rib.roas_and_costs();
+        if roas_and_costs.version() > self.reconsidering.newest.version() && loc_rib.is_ready() {
+            self.reconsidering.newest = Arc::clone(roas_and_costs);
             self.retarget();
         }
     }
 
-    /// Whether some route has yet to be held against the newest facts.
+    /// Whether some route has yet to be held against the newest ROAs and costs.
     pub fn is_reconsidering(&self) -> bool {
         !self.reconsidering.behind.is_empty()
     }
 
-    /// Whether every route has been held against these facts, or later ones.
-    pub fn goes_by(&self, facts: &Facts) -> bool {
-        !self.is_reconsidering() && self.reconsidering.newest.version() >= facts.version()
+    /// Whether every route has been held against these ROAs and costs, or later ones.
+    pub fn goes_by(&self, roas_and_costs: &RoasAndCosts) -> bool {
+        !self.is_reconsidering() && self.reconsidering.newest.version() >= roas_and_costs.version()
     }
 
     /// Whether routes are held back until the first ROAs have come.
@@ -201,7 +201,7 @@ impl Shards {
         }
         let mut versions = std::collections::BTreeSet::from([it.newest.version()]);
         each_table!(&self.tables, table => for held in table.shards.iter().flatten() {
-            versions.extend([held.basis.version(), held.basis.facts.version()]);
+            versions.extend([held.basis.version(), held.basis.roas_and_costs.version()]);
         });
         if versions.len() <= MOST_VERSIONS || it.behind.is_empty() {
             it.target = Arc::clone(&it.newest);
@@ -235,10 +235,10 @@ impl Shards {
         }
     }
 
-    /// Does one slice for a shard that is about to be activated. Returns whether it has all facts of
+    /// Does one slice for a shard that is about to be activated. Returns whether it has all ROAs and costs of
     /// the log up to `index`. With fewer, it could undo what its last owner decided.
     pub fn catch_up(&mut self, shard: ShardId, index: LogIndex, loc_rib: &LocRib) -> bool {
-        self.follow_facts(loc_rib);
+        self.follow_roas_and_costs(loc_rib);
         let newest = Arc::clone(&self.reconsidering.newest);
         let has_them = each_table!(&self.tables, table => {
             table.shard(shard).is_none_or(|it| it.basis.version() >= index)
@@ -247,7 +247,12 @@ impl Shards {
     }
 
     /// Returns whether the shard has reached `target`.
-    fn advance(&mut self, shard: ShardId, target: &Arc<Facts>, budget_bytes: &mut usize) -> bool {
+    fn advance(
+        &mut self,
+        shard: ShardId,
+        target: &Arc<RoasAndCosts>,
+        budget_bytes: &mut usize,
+    ) -> bool {
         let each = each_table!(&mut self.tables, table => table.shards[shard.index()].as_mut().is_none_or(|held| {
             let mut slice = Slice {
                 config: &self.rules.get(held.version()).config,
@@ -269,7 +274,7 @@ impl Shards {
 }
 
 impl Reconsidering {
-    /// Whether most of what a takeover finds to differ may come of new facts, and so must be paced.
+    /// Whether most of what a takeover finds to differ may come of new ROAs and costs, and so must be paced.
     pub(super) fn may_be_ahead(&self) -> bool {
         self.lead.0 >= MANY_RECONSIDERED
     }
@@ -299,17 +304,20 @@ impl<F: TableFormat> Slice<'_, F> {
         *self.budget_bytes = self.budget_bytes.saturating_sub(bytes);
     }
 
-    fn advance(&mut self, target: &Arc<Facts>) -> bool {
+    fn advance(&mut self, target: &Arc<RoasAndCosts>) -> bool {
         while self.held.basis.version() < target.version() {
             if *self.budget_bytes == 0 {
                 return false;
             }
             let begun = self.held.basis.transition.take();
             let mut transition = begun.unwrap_or_else(|| self.begin(target));
-            let facts = Arc::clone(&self.held.basis.facts);
+            let roas_and_costs = Arc::clone(&self.held.basis.roas_and_costs);
             while let Some(key) = transition.left.last() {
                 let must_pause = self.held.is_deciding() && self.store.sweeps.paced_room() == 0;
-                if must_pause || *self.budget_bytes == 0 || !self.route(key, &transition, &facts) {
+                if must_pause
+                    || *self.budget_bytes == 0
+                    || !self.route(key, &transition, &roas_and_costs)
+                {
                     self.held.basis.transition = Some(transition);
                     return false;
                 }
@@ -320,8 +328,8 @@ impl<F: TableFormat> Slice<'_, F> {
     }
 
     /// Lists the routes that `target` may touch. All others go by it at once.
-    fn begin(&mut self, target: &Arc<Facts>) -> Transition<F> {
-        let former = std::mem::replace(&mut self.held.basis.facts, Arc::clone(target));
+    fn begin(&mut self, target: &Arc<RoasAndCosts>) -> Transition<F> {
+        let former = std::mem::replace(&mut self.held.basis.roas_and_costs, Arc::clone(target));
         let has_routes = self.held.keys().next().is_some();
         let has_new_costs = has_routes && target.may_differ_in_costs(&former);
         let (mut left, mut count) = (Vec::new(), 0);
@@ -343,11 +351,12 @@ impl<F: TableFormat> Slice<'_, F> {
         }
     }
 
-    /// Takes all paths of a route to `facts`, or returns false and takes none. What import has made
+    /// Takes all paths of a route to `roas_and_costs`, or returns false and takes none. What import has made
     /// of them by then is kept for the next slice.
-    fn route(&mut self, key: &F::Key, from: &Transition<F>, facts: &Facts) -> bool {
+    fn route(&mut self, key: &F::Key, from: &Transition<F>, roas_and_costs: &RoasAndCosts) -> bool {
         let (to, former) = (Destination::of::<F>(key), &*from.former);
-        let has_new_roas = (to.unicast_prefix()).is_some_and(|it| facts.may_differ_for(former, it));
+        let has_new_roas =
+            (to.unicast_prefix()).is_some_and(|it| roas_and_costs.may_differ_for(former, it));
         let weighed = self.held.paths(key);
         let dormant = self
             .held
@@ -360,11 +369,14 @@ impl<F: TableFormat> Slice<'_, F> {
         for path in weighed.iter().chain(dormant) {
             let has_moved = from.has_new_costs && {
                 let next_hop = self.store.next_hop(path);
-                former.reach(next_hop) != facts.reach(next_hop)
+                former.reach(next_hop) != roas_and_costs.reach(next_hop)
             };
             let differs = |(_, attrs)| {
-                let validity = |facts: &Facts| facts.validity(to, attrs, self.config.router.asn);
-                facts.differs_in_waiting(former) || validity(facts) != validity(former)
+                let validity = |roas_and_costs: &RoasAndCosts| {
+                    roas_and_costs.validity(to, attrs, self.config.router.asn)
+                };
+                roas_and_costs.differs_in_waiting(former)
+                    || validity(roas_and_costs) != validity(former)
             };
             if (has_moved || has_new_roas && self.store.received(path).is_some_and(differs))
                 && !self.store.is_over(path, self.held.version())
@@ -374,7 +386,7 @@ impl<F: TableFormat> Slice<'_, F> {
         }
         let sets = touched
             .iter()
-            .map_while(|it| self.new_set(key, &it.0, facts));
+            .map_while(|it| self.new_set(key, &it.0, roas_and_costs));
         let sets = Vec::from_iter(sets);
         self.spend(PATH_BYTES * (1 + count));
         let (is_complete, mut may_change) = (sets.len() == touched.len(), false);
@@ -399,22 +411,25 @@ impl<F: TableFormat> Slice<'_, F> {
         &mut self,
         key: &F::Key,
         path: &Candidate<F::Payload>,
-        facts: &Facts,
+        roas_and_costs: &RoasAndCosts,
     ) -> Option<Set> {
         let source = self.store.source(path.source).clone();
         let (Some((id, received)), Some(import)) =
             (self.store.received(path), Import::of(&source, self.config))
         else {
             self.spend(SET_BYTES);
-            return Some(self.store.reprice(path, self.config, facts, self.buffers));
+            return Some(
+                self.store
+                    .reprice(path, self.config, roas_and_costs, self.buffers),
+            );
         };
-        let to = import.validated(Destination::of::<F>(key), received, facts);
+        let to = import.validated(Destination::of::<F>(key), received, roas_and_costs);
         let class = import.policy.class(to);
         let name = (
             id,
             source.session,
             self.held.version(),
-            facts.version(),
+            roas_and_costs.version(),
             class,
         );
         if let Some(set) = self.shared.made.get(&name) {
@@ -432,7 +447,7 @@ impl<F: TableFormat> Slice<'_, F> {
         let set = judge(
             (key, to, age),
             attrs,
-            (&import, facts),
+            (&import, roas_and_costs),
             self.buffers,
             self.store,
         );

@@ -1,40 +1,40 @@
 //! The order in which a round decides the [`postponed`](super::postponed) routes.
 //!
 //! Routes that can share an UPDATE lie in the shards of many nodes, and must reach the log together. So all nodes
-//! go through their routes by [`Home`], and tell each other how far they have come. A pass then also
+//! go through their routes by [`Bucket`], and tell each other how far they have come. A pass then also
 //! touches only a few pages of the Loc-RIB.
 //!
-//! Homes may be spread unevenly, or all be the same. Whatever they are, a step of progress releases
+//! Buckets may be spread unevenly, or all be the same. Whatever they are, a step of progress releases
 //! about its share of the routes, so credit can be counted in progress.
 
-use crate::{family::TableFormat, loc_rib::Home};
+use crate::{family::TableFormat, loc_rib::Bucket};
 
-/// The progress that covers all homes.
+/// The progress that covers all buckets.
 const WHOLE: usize = 1 << u16::BITS;
-/// A route waits for its home only while its node is no further behind than this. A node that is
+/// A route waits for its bucket only while its node is no further behind than this. A node that is
 /// further ahead is in another round.
 pub(super) const SLACK: usize = WHOLE / 24;
-/// So many routes of one large home may go ahead of their share.
+/// So many routes of one large bucket may go ahead of their share.
 const SPARE_ROUTES: usize = 1024;
 
-/// A route with the top bits of its home.
+/// A route with the top bits of its bucket.
 pub(super) type Listed<F> = (u16, <F as bgp::Format>::Key);
 
 #[inline]
-pub(super) fn listed<F: TableFormat>(home: Home, key: &F::Key) -> Listed<F> {
-    ((home.0 >> u16::BITS) as u16, key.clone())
+pub(super) fn listed<F: TableFormat>(bucket: Bucket, key: &F::Key) -> Listed<F> {
+    ((bucket.0 >> u16::BITS) as u16, key.clone())
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Round<F: TableFormat> {
-    /// By the top byte of their homes. Each part is sorted only when it is reached, which keeps steps short.
+    /// By the top byte of their buckets. Each part is sorted only when it is reached, which keeps steps short.
     parts: Vec<Vec<Listed<F>>>,
     /// So many parts have been sorted, and all but the last of those are empty.
     reached: usize,
     total: usize,
     left: usize,
     progress: usize,
-    /// How many routes may go as soon as their homes are reached.
+    /// How many routes may go as soon as their buckets are reached.
     allowance: usize,
 }
 
@@ -82,7 +82,7 @@ impl<F: TableFormat> Round<F> {
         share
     }
 
-    /// The first that is not empty, with its lowest home last.
+    /// The first that is not empty, with its lowest bucket last.
     #[inline]
     fn next_part(&mut self) -> &mut Vec<Listed<F>> {
         while self.reached == 0 || self.parts[self.reached - 1].is_empty() {
@@ -113,9 +113,9 @@ mod tests {
     const ROUTES: usize = 50_000;
 
     /// How many routes each step of 100 releases.
-    fn steps(home_of: impl Fn(usize) -> u16) -> Vec<usize> {
+    fn steps(bucket_of: impl Fn(usize) -> u16) -> Vec<usize> {
         let mut round = Round::<Ipv4>::default();
-        round.begin((0..ROUTES).map(|it| (home_of(it), Default::default())));
+        round.begin((0..ROUTES).map(|it| (bucket_of(it), Default::default())));
         Vec::from_iter(std::iter::from_fn(|| {
             let (mut count, to) = (0, round.progress() + progress_of(100, ROUTES));
             (!round.is_over()).then(|| round.advance(to, |_| count += 1))?;
@@ -124,17 +124,17 @@ mod tests {
     }
 
     #[test]
-    fn routes_go_when_their_home_is_reached() {
-        let home_of = |route: usize| (spread(route as u64 / 8) >> 48) as u16;
-        let mut due = vec![0; steps(home_of).len()];
-        (0..ROUTES).for_each(|it| due[usize::from(home_of(it)) / progress_of(100, ROUTES)] += 1);
-        assert_eq!(steps(home_of), due);
+    fn routes_go_when_their_bucket_is_reached() {
+        let bucket_of = |route: usize| (spread(route as u64 / 8) >> 48) as u16;
+        let mut due = vec![0; steps(bucket_of).len()];
+        (0..ROUTES).for_each(|it| due[usize::from(bucket_of(it)) / progress_of(100, ROUTES)] += 1);
+        assert_eq!(steps(bucket_of), due);
     }
 
     #[test]
-    fn routes_of_one_home_keep_the_pace_too() {
-        for home in [0, u16::MAX / 2, u16::MAX] {
-            let steps = steps(|_| home);
+    fn routes_of_one_bucket_keep_the_pace_too() {
+        for bucket in [0, u16::MAX / 2, u16::MAX] {
+            let steps = steps(|_| bucket);
             assert!(steps.iter().all(|&it| it <= SPARE_ROUTES + 200));
             assert!(steps.iter().filter(|&&it| it == 0).count() <= 21);
             assert_eq!(steps.iter().sum::<usize>(), ROUTES);

@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use bgp::Route;
 
 use super::{
+    confirmation::{Confirmations, Report},
     dirty_queue::{BarrierId, DirtyQueue},
     entry::{Entry, Fingerprint},
     import_rules::ImportRules,
     isolate,
     path_ids::PathIds,
     postponed::Postponed,
-    proof::{Proofs, Report},
     ranker::Ranker,
     reconsider::Basis,
     store::{Candidate, SourceId, Store},
@@ -45,7 +45,7 @@ pub(super) struct Shard<F: TableFormat> {
     /// Since its [`activation`], only these routes' entries say what was last proposed. None once all do.
     loaded: Option<KeyMap<F, ()>>,
     pub(super) postponed: Postponed<F>,
-    pub(super) proofs: Proofs<F>,
+    pub(super) confirmations: Confirmations<F>,
     pub(super) basis: Basis<F>,
     /// Paths have died since it last looked for unproven decisions that have some.
     pub(super) has_new_dead: bool,
@@ -146,11 +146,11 @@ impl<F: TableFormat> Shard<F> {
         let entry = self.entries.get_or_insert_with(key, Entry::default);
         if !std::mem::replace(&mut entry.is_lacking, true)
             && entry.proposed.is_some()
-            && !self.proofs.is_proven(entry.stamp, dirty_queue)
+            && !self.confirmations.is_proven(entry.stamp, dirty_queue)
         {
             // No report may pass that decision, so a provisional one replaces it.
-            (self.proofs).restart(key, &mut entry.stamp, || false, dirty_queue);
-            self.proofs.demand_repeat(key);
+            (self.confirmations).restart(key, &mut entry.stamp, || false, dirty_queue);
+            self.confirmations.demand_repeat(key);
             entry.queued = false;
             entry.queue(key, dirty_queue);
         }
@@ -159,7 +159,7 @@ impl<F: TableFormat> Shard<F> {
 
     /// The same for all routes, or until it has taken a later version.
     pub(super) fn doubt_all_routes(&mut self) {
-        (self.proofs.is_blind, self.is_mute) = (true, true);
+        (self.confirmations.is_blind, self.is_mute) = (true, true);
     }
 
     /// Whether it has every path that its version lets in, of the sessions that go on.
@@ -172,7 +172,7 @@ impl<F: TableFormat> Shard<F> {
         self.has_new_export &= self.is_switching;
         self.has_new_export |= self.version < rules.export_since;
         (self.version, self.is_switching) = (rules.id, self.is_deciding());
-        self.proofs.is_blind &= self.is_switching;
+        self.confirmations.is_blind &= self.is_switching;
         self.is_mute = false;
     }
 
@@ -193,27 +193,27 @@ impl<F: TableFormat> Shard<F> {
         if is_comparing {
             self.phase = Phase::Unreviewed;
         }
-        if let Some(report) = &mut self.proofs.report {
+        if let Some(report) = &mut self.confirmations.report {
             report.confirms = false;
         }
         let is_unreviewed = self.phase == Phase::Unreviewed;
         let mut needs_review = is_unreviewed;
         for (key, entry) in self.entries.iter_mut() {
             let is_current = entry.is_current(store, (self.version, self.depth));
-            (self.proofs).restart(&key, &mut entry.stamp, || is_current, dirty_queue);
+            (self.confirmations).restart(&key, &mut entry.stamp, || is_current, dirty_queue);
             needs_review |= entry.paths.iter().any(|it| store.is_over(it, self.version));
             if entry.proposed.is_none() {
                 continue;
             }
-            let is_proven = self.proofs.is_proven(entry.stamp, dirty_queue);
+            let is_proven = self.confirmations.is_proven(entry.stamp, dirty_queue);
             if !is_proven {
                 if self.has_new_export {
-                    self.proofs.demand_repeat(&key);
+                    self.confirmations.demand_repeat(&key);
                 }
                 entry.queued = false;
                 entry.queue(&key, dirty_queue);
             } else if entry.paths.is_empty() {
-                self.proofs.wait(&key, dirty_queue);
+                self.confirmations.wait(&key, dirty_queue);
             }
             if is_unreviewed || !is_current || !is_proven {
                 self.shallow += usize::from(!std::mem::replace(&mut entry.is_shallow, true));
@@ -222,7 +222,7 @@ impl<F: TableFormat> Shard<F> {
             }
         }
         // A further change may have put it in doubt since it was given its version.
-        self.proofs.is_blind &= self.is_mute;
+        self.confirmations.is_blind &= self.is_mute;
         needs_review
     }
 
@@ -254,7 +254,7 @@ impl<F: TableFormat> Shard<F> {
     ) {
         let is_deciding = self.is_deciding();
         let entry = self.entries.get_or_insert_with(key, || Entry {
-            stamp: self.proofs.recall(key),
+            stamp: self.confirmations.recall(key),
             ..Entry::default()
         });
         store.searched += entry.paths.len();
@@ -266,10 +266,10 @@ impl<F: TableFormat> Shard<F> {
         let counts = is_deciding && !entry.outranks(merit, self.depth, store);
         if counts {
             let (input, paths) = ((key, path.source), (&*store, (self.version, self.depth)));
-            entry.note_input(input, paths, &mut self.proofs, dirty_queue);
+            entry.note_input(input, paths, &mut self.confirmations, dirty_queue);
         }
-        let home = || store.home::<F>(key, &path);
-        (self.postponed).note_input((key, &mut entry.queued), counts, home, dirty_queue);
+        let bucket = || store.bucket::<F>(key, &path);
+        (self.postponed).note_input((key, &mut entry.queued), counts, bucket, dirty_queue);
         if let Some(offset) = offset {
             store.drop_path(std::mem::replace(&mut entry.paths[offset], path));
         } else {
@@ -303,7 +303,7 @@ impl<F: TableFormat> Shard<F> {
         let counts = is_deciding && !entry.outranks(entry.paths[offset].merit, self.depth, store);
         if counts {
             let paths = (&*store, (self.version, self.depth));
-            entry.note_input((key, source), paths, &mut self.proofs, dirty_queue);
+            entry.note_input((key, source), paths, &mut self.confirmations, dirty_queue);
         }
         let path = entry.paths.swap_remove(offset);
         self.path_count -= 1;
@@ -311,10 +311,10 @@ impl<F: TableFormat> Shard<F> {
             self.forget(key);
         } else if entry.paths.is_empty() && entry.proposed.is_some() && !dirty_queue.is_fed_a_flood
         {
-            self.proofs.wait(key, dirty_queue);
+            self.confirmations.wait(key, dirty_queue);
         } else {
-            let home = || store.home::<F>(key, &path);
-            (self.postponed).note_input((key, &mut entry.queued), counts, home, dirty_queue);
+            let bucket = || store.bucket::<F>(key, &path);
+            (self.postponed).note_input((key, &mut entry.queued), counts, bucket, dirty_queue);
         }
         store.drop_path(path);
     }
@@ -331,7 +331,7 @@ impl<F: TableFormat> Shard<F> {
 
     fn forget(&mut self, key: &F::Key) {
         if let Some(entry) = self.entries.remove(key) {
-            self.proofs.keep(key, entry.stamp);
+            self.confirmations.keep(key, entry.stamp);
         }
     }
 
@@ -388,9 +388,9 @@ impl<F: TableFormat> Shard<F> {
         dirty_queue: &DirtyQueue<F>,
     ) -> bool {
         let is_needed = awaiting > Some(self.reported) && self.is_deciding() && !self.is_mute;
-        let begins = self.proofs.report.is_none() && (is_needed || self.may_confirm());
+        let begins = self.confirmations.report.is_none() && (is_needed || self.may_confirm());
         if begins {
-            (self.proofs).begin_report(index, self.may_confirm(), dirty_queue);
+            (self.confirmations).begin_report(index, self.may_confirm(), dirty_queue);
         }
         begins
     }
@@ -401,13 +401,15 @@ impl<F: TableFormat> Shard<F> {
         store: &Store,
         dirty_queue: &mut DirtyQueue<F>,
     ) -> Option<Report> {
-        self.proofs.is_report_due(dirty_queue).then_some(())?;
+        self.confirmations
+            .is_report_due(dirty_queue)
+            .then_some(())?;
         if self.has_halted() {
-            self.proofs.report = None;
+            self.confirmations.report = None;
         } else if std::mem::take(&mut self.has_new_dead) {
             self.doubt_dead(store, dirty_queue);
         }
-        let mut report = self.proofs.take_report(dirty_queue)?;
+        let mut report = self.confirmations.take_report(dirty_queue)?;
         self.reported = report.index;
         report.confirms &= self.may_confirm();
         self.is_unconfirmed &= !report.confirms;
@@ -417,10 +419,10 @@ impl<F: TableFormat> Shard<F> {
     /// The end of a path is input too, which a review may take seconds to come to.
     fn doubt_dead(&mut self, store: &Store, dirty_queue: &mut DirtyQueue<F>) {
         for (key, entry) in self.entries.iter_mut() {
-            if !self.proofs.is_proven(entry.stamp, dirty_queue)
+            if !self.confirmations.is_proven(entry.stamp, dirty_queue)
                 && entry.has_dead(store, (self.version, self.depth))
             {
-                (self.proofs).restart(&key, &mut entry.stamp, || false, dirty_queue);
+                (self.confirmations).restart(&key, &mut entry.stamp, || false, dirty_queue);
                 // It may count as queued, and wait for the review's pace. A second turn does no harm.
                 entry.queued = false;
                 entry.queue(&key, dirty_queue);
@@ -442,7 +444,7 @@ impl<F: TableFormat> Shard<F> {
         self.entries.trim()
             + self.path_ids.trim()
             + self.postponed.bytes()
-            + self.proofs.trim()
+            + self.confirmations.trim()
             + self.basis.trim()
             + self.entries.len() * SPARE_PATH_BYTES
     }
@@ -492,7 +494,7 @@ impl<F: TableFormat> Shard<F> {
                 &mut self.path_count,
             );
             // A dead path that made it shallow may have been announced again, which queues nothing if it loses.
-            let may_differ = entry.drop_dead(key, live, &mut self.proofs, dirty_queue)
+            let may_differ = entry.drop_dead(key, live, &mut self.confirmations, dirty_queue)
                 || review.thorough
                 || entry.is_shallow;
             if may_differ && is_deciding {
@@ -510,14 +512,14 @@ impl<F: TableFormat> Shard<F> {
                     }
                     None => {
                         store.sweeps.changed += 1;
-                        self.proofs.wait(key, dirty_queue);
+                        self.confirmations.wait(key, dirty_queue);
                     }
                     // One that may be postponed does not wait for its round.
                     Some(_) if entry.queued && self.postponed.is_empty() => {}
                     // A report must not wait for the review's pace.
                     Some(_)
-                        if self.proofs.report.is_some()
-                            && !self.proofs.is_proven(entry.stamp, dirty_queue) =>
+                        if self.confirmations.report.is_some()
+                            && !self.confirmations.is_proven(entry.stamp, dirty_queue) =>
                     {
                         entry.queued = false;
                         entry.queue(key, dirty_queue);

@@ -16,12 +16,12 @@ use hashbrown::{HashMap, hash_map::Entry};
 use super::import_rules::RulesByVersion;
 use super::sweeps::Sweeps;
 use crate::{
-    Decision, Facts, Path, PolicyVersion, RefreshEpoch, SHARDS, SessionId, ShardId, Source,
+    Decision, Path, PolicyVersion, RefreshEpoch, RoasAndCosts, SHARDS, SessionId, ShardId, Source,
     StaleBelow, Weight,
     best::{self, Contender, Merit, Ties},
     family::TableFormat,
     import::{Buffers, Imported},
-    loc_rib::Home,
+    loc_rib::Bucket,
     pool::{Pool, PoolId},
     secret::SecretHash,
     selection::Choice,
@@ -278,10 +278,14 @@ impl Store {
         ))
     }
 
-    /// The home that a route would get with this path. Its other paths mostly give the same.
-    pub(super) fn home<F: TableFormat>(&self, key: &F::Key, path: &Candidate<F::Payload>) -> Home {
+    /// The bucket that a route would get with this path. Its other paths mostly give the same.
+    pub(super) fn bucket<F: TableFormat>(
+        &self,
+        key: &F::Key,
+        path: &Candidate<F::Payload>,
+    ) -> Bucket {
         let decision = Decision::from_bytes(self.sets.bytes(path.set));
-        decision.map_or(Home::URGENT, |it| Home::of(F::family(key), it))
+        decision.map_or(Bucket::URGENT, |it| Bucket::of(F::family(key), it))
     }
 
     pub(super) fn age<P>(&self, path: &Candidate<P>) -> Age {
@@ -301,19 +305,19 @@ impl Store {
         })
     }
 
-    /// That of a path, with what `facts` say of its next hop.
+    /// That of a path, with what `roas_and_costs` say of its next hop.
     pub(super) fn reprice<P: Payload>(
         &mut self,
         path: &Candidate<P>,
         config: &config::Config,
-        facts: &Facts,
+        roas_and_costs: &RoasAndCosts,
         buffers: &mut Buffers,
     ) -> Set {
         let (mut about, next_hop) = (*self.sets.extra(path.set), self.next_hop(path));
         let (Some(ties), family) = (&mut about.ties, about.age.family) else {
             return self.set_of(path);
         };
-        let reach = facts.for_family(family).reach(next_hop);
+        let reach = roas_and_costs.for_family(family).reach(next_hop);
         ties.igp_cost = reach.cost(&config.locations[0], next_hop);
         let merit = buffers.merit_at((self.path(path).attrs, path.merit), ties.igp_cost);
         let bytes = self.sets.bytes(path.set).to_vec();

@@ -93,9 +93,9 @@ impl<F: TableFormat> PathTable<F> {
         &mut self,
         shard: ShardId,
         version: PolicyVersion,
-        facts: &std::sync::Arc<crate::Facts>,
+        roas_and_costs: &std::sync::Arc<crate::RoasAndCosts>,
     ) {
-        self.shards[shard.index()] = Some(Shard::new(version, Basis::new(facts)));
+        self.shards[shard.index()] = Some(Shard::new(version, Basis::new(roas_and_costs)));
     }
 
     pub(super) fn release(&mut self, shard: ShardId) {
@@ -248,7 +248,7 @@ impl<F: TableFormat> PathTable<F> {
             || self.dirty_queue.has_waited()
             || self.is_round_ending()
             || (self.is_sweeping() && !is_paused)
-            || (self.reporters()).any(|it| it.proofs.is_report_due(&self.dirty_queue))
+            || (self.reporters()).any(|it| it.confirmations.is_report_due(&self.dirty_queue))
             || !self.retired.is_empty()
     }
 
@@ -390,7 +390,7 @@ impl<F: TableFormat> PathTable<F> {
     pub(super) fn wants_barrier(&self) -> bool {
         let last = self.reporters().next_back();
         self.dirty_queue.wants_barrier()
-            || last.is_some_and(|it| it.proofs.report_wants_barrier(&self.dirty_queue))
+            || last.is_some_and(|it| it.confirmations.report_wants_barrier(&self.dirty_queue))
     }
 
     /// Puts the reports that are ready into `batch`. No shard waits for another's.
@@ -406,7 +406,7 @@ impl<F: TableFormat> PathTable<F> {
                     batch.state_version(shard, held.version());
                 }
             }
-            held.proofs.report.is_some()
+            held.confirmations.report.is_some()
         });
         for (index, shards) in passed {
             batch.state_barrier(index, &shards);
@@ -416,7 +416,7 @@ impl<F: TableFormat> PathTable<F> {
     pub(super) fn cool(&mut self) {
         self.dirty_queue.cool();
         self.rounds.age = self.rounds.age.saturating_add(1);
-        (self.shards.iter_mut().flatten()).for_each(|it| it.proofs.cool());
+        (self.shards.iter_mut().flatten()).for_each(|it| it.confirmations.cool());
     }
 
     /// Gives back what many routes have left, and returns the memory that it then takes.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::{
-    holds::View,
+    adj_rib_out::View,
     pull::{Lane, Pull},
     steps::Work,
 };
@@ -22,7 +22,7 @@ impl Pull<'_> {
     /// Only ranges at the present view or at one of the `backlog` are touched.
     pub(super) fn coalesce(&mut self, lane: &mut Lane<'_>, backlog: &[View]) {
         // The last quarter is left for changes that overtake.
-        if lane.holds.ranges.len() <= self.limits.most_ranges / 4 * 3
+        if lane.adj_rib_out.ranges.len() <= self.limits.most_ranges / 4 * 3
             || backlog.is_empty()
             || !self.steps.may_spend(Work::Bulk)
         {
@@ -32,7 +32,7 @@ impl Pull<'_> {
             .min(self.limits.step_changes / STEP_SHARE);
         let mut backlog = backlog.to_vec();
         backlog.sort_unstable();
-        let ranges = Vec::from_iter(lane.holds.ranges.within(Span::ALL));
+        let ranges = Vec::from_iter(lane.adj_rib_out.ranges.within(Span::ALL));
         let missed = Vec::from_iter(ranges.iter().map(|&(span, view)| match view {
             _ if view == lane.now => 0,
             // A step has a cost even if it finds no change.

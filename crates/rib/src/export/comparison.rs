@@ -9,8 +9,8 @@ use config::{Config, Group, LocationId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Chunk, Holds, Slice, UpdateGroups,
-    holds::{Owed, RulesId},
+    AdjRibOut, Chunk, Slice, UpdateGroups,
+    adj_rib_out::{Owed, RulesId},
     rules::Rules,
     update_group::UpdateGroup,
 };
@@ -217,7 +217,7 @@ impl Corrections {
     }
 }
 
-impl Holds {
+impl AdjRibOut {
     /// The families in which End-of-RIB is owed, and those in which a refresh waits.
     pub fn owed(&self) -> [Families; 2] {
         let tables = || self.tables.iter();

@@ -12,8 +12,8 @@ use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
+    adj_rib_out::View,
     cache::{Name, Takers, Verdict},
-    holds::View,
     pull::{Lane, Past, Pull},
     source::Scope,
     steps::Work,
@@ -149,7 +149,7 @@ impl Pull<'_> {
     #[inline]
     pub(super) fn wait_out_load(&mut self, lane: &Lane<'_>, views: &mut Vec<View>) {
         let demand = &mut self.steps.demand;
-        demand.note_size(lane.holds.family, lane.source.routes());
+        demand.note_size(lane.adj_rib_out.family, lane.source.routes());
         if views.is_empty() {
             return;
         }
@@ -174,7 +174,8 @@ impl Pull<'_> {
         work: Work,
     ) -> Option<Position> {
         let (source, view, target) = (lane.source, past.view, scope.target());
-        (lane.holds.family.is_constrained() && !self.steps.demand.must_wait()).then_some(())?;
+        (lane.adj_rib_out.family.is_constrained() && !self.steps.demand.must_wait())
+            .then_some(())?;
         let (page, mut changed) = source.busy_page(spans[0].start, view.complete_at())?;
         let is_plain = |index| source.skips(page, index, lane.now.index) == 0;
         [view.complete_at(), view.index]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bgp::{Families, Family};
 use serde::{Deserialize, Serialize};
 
-use super::holds::Holds;
+use super::adj_rib_out::AdjRibOut;
 use crate::TargetFilter;
 
 /// A peer that changes its memberships faster than it reads has its changes merged beyond so many filters.
@@ -123,9 +123,9 @@ impl Filters {
     }
 }
 
-impl Holds {
+impl AdjRibOut {
     /// Begins a session that has agreed on RT-constrain. It is sent no route that needs a membership, and no
-    /// End-of-RIB for those, until [`Holds::set_filter`] says otherwise.
+    /// End-of-RIB for those, until [`AdjRibOut::set_filter`] says otherwise.
     pub fn await_memberships(&mut self, families: Families) {
         families.iter().for_each(|it| _ = self.of_mut(it));
         self.set_filter(TargetFilter::nothing(), false);

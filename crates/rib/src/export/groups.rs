@@ -7,7 +7,7 @@ use guard::Bug;
 use hashbrown::{HashMap, HashSet};
 use ids::LogIndex;
 
-use super::{cache::Name, holds::View, sieve::Sieve, update_group::UpdateGroup};
+use super::{adj_rib_out::View, cache::Name, sieve::Sieve, update_group::UpdateGroup};
 use crate::{Position, Span, limits::IDLE_TRIMS};
 
 /// Whether encoding for a group has failed whatever the route.

@@ -20,7 +20,7 @@ use super::{
     rows::{Level, Row, Rows},
     update_group::UpdateGroup,
 };
-use crate::{DecisionWriter, Path, family::TableFormat, loc_rib::Home, selection::Choice};
+use crate::{DecisionWriter, Path, family::TableFormat, loc_rib::Bucket, selection::Choice};
 
 /// If so many different ways through a policy all fail, the rest are taken to. Each may cost a hang.
 const WAYS_TRIED: usize = 4;
@@ -176,7 +176,7 @@ fn with_only<F: TableFormat>(
     let choice = Choice::of(writer.single(path));
     let row = Row {
         key: key.clone(),
-        home: Home::URGENT,
+        bucket: Bucket::URGENT,
         period: 0,
         old: Some(0..0),
         new: 0..1,

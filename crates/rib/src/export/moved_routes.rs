@@ -17,12 +17,12 @@ impl Pull<'_> {
         // They have room of their own, or other small changes could keep the whole family waiting.
         let most_bytes = self.tally.sent_bytes + CHUNK_BYTES;
         loop {
-            let after = lane.holds.newest();
+            let after = lane.adj_rib_out.newest();
             let moves = (lane.source).next_moves(after, self.limits.step_changes);
             let Some(until) = moves.filter(|_| after > LogIndex(0)) else {
                 return true;
             };
-            if !self.pace.may_begin && lane.holds.ranges.len() == 1
+            if !self.pace.may_begin && lane.adj_rib_out.ranges.len() == 1
                 || self.tally.sent_bytes >= most_bytes
             {
                 return false;
@@ -40,7 +40,7 @@ impl Pull<'_> {
             parcels
                 .iter()
                 .for_each(|parcel| _ = self.send(parcel, None));
-            lane.holds.moved_up_to = until;
+            lane.adj_rib_out.moved_up_to = until;
         }
     }
 
@@ -51,7 +51,7 @@ impl Pull<'_> {
         until: LogIndex,
     ) -> Option<Vec<Verdict>> {
         let mut parcels = Vec::new();
-        for (span, view) in lane.holds.ranges.within(Span::ALL) {
+        for (span, view) in lane.adj_rib_out.ranges.within(Span::ALL) {
             if view.is_empty() || !lane.source.has_moves(span, after) {
                 continue;
             }

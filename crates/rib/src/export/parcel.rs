@@ -8,7 +8,7 @@
 //!
 //! Most peers take the two in the middle as one slice. The source of a path skips some sections of
 //! those, and takes some of the others. A peer is sent the announcements of all parts before any
-//! withdrawal, so a route that changes its path id, or its RD within one home, leaves no gap (I8).
+//! withdrawal, so a route that changes its path id, or its RD within one bucket, leaves no gap (I8).
 
 use std::{net::IpAddr, ops::Range, sync::Arc};
 

@@ -1,7 +1,7 @@
 //! The routes that cannot take a new filter yet.
 //!
 //! A peer is due the newest level of a route that it may see. So while a change of the route's targets is unproven, a new filter
-//! could hide the decision that the peer has had, and show it an older fallback (I5). Such a route keeps its view until the proof.
+//! could hide the decision that the peer has had, and show it an older fallback (I5). Such a route keeps its view until the confirmation.
 
 use super::{filters::Filtering, rows::Rows, update_group::UpdateGroup};
 use crate::{Span, family::TableFormat, loc_rib::Table};

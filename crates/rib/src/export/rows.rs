@@ -7,7 +7,7 @@ use ids::LogIndex;
 use crate::{
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
-    loc_rib::{Home, Table, Value},
+    loc_rib::{Bucket, Table, Value},
     selection::Choice,
     warm::warm,
 };
@@ -23,7 +23,7 @@ pub(super) struct Level<'t, P> {
 #[derive(Clone)]
 pub(super) struct Row<F: TableFormat> {
     pub(super) key: F::Key,
-    pub(super) home: Home,
+    pub(super) bucket: Bucket,
     /// Its offset in [`Rows::periods`], if there are any.
     pub(super) period: u32,
     /// The levels that it had, the newest first. None if those have been shed.
@@ -31,9 +31,9 @@ pub(super) struct Row<F: TableFormat> {
     pub(super) new: Range<u32>,
 }
 
-/// A route with its home and its period, and its old value and its new one.
+/// A route with its bucket and its period, and its old value and its new one.
 type Found<F> = (
-    (<F as bgp::Format>::Key, Home, u32),
+    (<F as bgp::Format>::Key, Bucket, u32),
     [Value<<F as bgp::Format>::Payload>; 2],
 );
 
@@ -54,7 +54,7 @@ impl<'t, F: TableFormat> Rows<'t, F> {
         let (mut ids, mut last) = (Vec::with_capacity(routes.len()), None);
         let (mut old, mut new) = (None, 0..0);
         let mut rows = Vec::with_capacity(routes.len());
-        for ((key, home, period), values) in routes {
+        for ((key, bucket, period), values) in routes {
             if last.as_ref() != Some(&values) {
                 last = Some(values);
                 let mut list = |value| {
@@ -68,7 +68,7 @@ impl<'t, F: TableFormat> Rows<'t, F> {
             let (old, new) = (old.clone(), new.clone());
             rows.push(Row {
                 key,
-                home,
+                bucket,
                 period,
                 old,
                 new,

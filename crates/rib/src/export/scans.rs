@@ -28,7 +28,7 @@ impl Pull<'_> {
 
     /// Counts a look at each page of a span, and at the lane's ranges.
     pub(super) fn note_scan(&mut self, lane: &Lane<'_>, span: Span) {
-        let pages = lane.source.page_count(span) + lane.holds.ranges.len() / RANGES_PER_PAGE;
+        let pages = lane.source.page_count(span) + lane.adj_rib_out.ranges.len() / RANGES_PER_PAGE;
         self.tally.scanned_pages += pages;
         self.steps.scanned_pages += pages;
     }

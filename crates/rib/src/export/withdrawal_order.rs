@@ -22,8 +22,8 @@ use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
+    adj_rib_out::{Owed, RulesId, View},
     cache::Verdict,
-    holds::{Owed, RulesId, View},
     pull::{Allowed, Lane, Past, Pull},
     source::{Extent, Scope},
     steps::Work,
@@ -88,13 +88,13 @@ impl CommonTargets {
     #[inline]
     pub(super) fn review(&mut self, lane: &Lane<'_>) {
         let is_renewed = |view: View| view.is_stale || view != lane.under_present_rules(view);
-        if self.0.contains_key(&lane.rules.id) && lane.holds.ranges.views().any(is_renewed) {
+        if self.0.contains_key(&lane.rules.id) && lane.adj_rib_out.ranges.views().any(is_renewed) {
             self.0.remove(&lane.rules.id);
         }
     }
 
-    pub(super) fn forget_before(&mut self, floor: LogIndex) {
-        self.0.retain(|_, target| *target >= floor);
+    pub(super) fn forget_before(&mut self, low_watermark: LogIndex) {
+        self.0.retain(|_, target| *target >= low_watermark);
     }
 }
 
@@ -105,8 +105,8 @@ impl Lane<'_> {
     fn may_lack_replacement(&self) -> bool {
         let replaced = self.source.last_replacement();
         replaced > LogIndex(0)
-            && self.holds.skips == 0
-            && (replaced > self.holds.ranges.oldest()
+            && self.adj_rib_out.skips == 0
+            && (replaced > self.adj_rib_out.ranges.oldest()
                 || replaced > self.served_since && self.is_in_first_table())
     }
 
@@ -119,7 +119,10 @@ impl Lane<'_> {
     }
 
     fn is_in_first_table(&self) -> bool {
-        self.holds.ranges.views().any(|it| self.has_nothing_by(it))
+        self.adj_rib_out
+            .ranges
+            .views()
+            .any(|it| self.has_nothing_by(it))
     }
 
     /// Whether some pages have changed between a view and the moment when the present rules came into force.
@@ -145,19 +148,19 @@ impl Lane<'_> {
                 && !it.defers_withdrawals()
                 && !self.has_nothing_by(it)
         };
-        let mut others = self.holds.ranges.views().filter(|&it| it != view);
+        let mut others = self.adj_rib_out.ranges.views().filter(|&it| it != view);
         !self.may_lack_replacement() || others.all(has_routes_of_index)
     }
 
     /// Whether some ranges have yet to reach the target. A refresh needs a target after its request, so it begins once they have.
     pub(super) fn is_in_mid_round(&self) -> bool {
-        let oldest = self.holds.ranges.oldest();
+        let oldest = self.adj_rib_out.ranges.oldest();
         self.targets().any(|it| it > oldest)
     }
 
     /// The indexes at which ranges defer withdrawals, and to which others may follow them.
     fn targets(&self) -> impl Iterator<Item = LogIndex> {
-        let views = self.holds.ranges.views();
+        let views = self.adj_rib_out.ranges.views();
         let usable = views.filter(|it| it.defers_withdrawals() && !it.is_stale);
         usable.map(|it| it.index)
     }
@@ -192,7 +195,7 @@ impl Lane<'_> {
         if !self.must_keep_order(view) || past.group.is_none() {
             return unordered(extent_of(span, past.scope));
         }
-        // Urgent routes lie in one home, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
+        // Urgent routes lie in one bucket, and their withdrawals are meant to overtake (RFC 7432 section 8.2).
         if let Some(urgent) = span.within(Span::URGENT) {
             return unordered(extent_of(urgent, past.scope));
         }
@@ -213,13 +216,13 @@ impl Lane<'_> {
             Scope::Whole => Next::Own(extent, Scope::DeferringWhole(target)),
             _ => Next::Own(extent, Scope::Deferring(target)),
         };
-        if view.waits_for(self.holds.ranges.oldest())
+        if view.waits_for(self.adj_rib_out.ranges.oldest())
             || view.defers_withdrawals() && self.is_in_first_table()
         {
             return waiting(extent);
         }
         // A range that goes to the present between two that wait can be joined with neither.
-        if self.holds.ranges.len() >= self.most_ranges
+        if self.adj_rib_out.ranges.len() >= self.most_ranges
             && let Some(target) = self.target_after(view)
         {
             return deferring(extent, target);
@@ -231,7 +234,9 @@ impl Lane<'_> {
             Some(_) => match self.target_after(view) {
                 Some(target) => deferring(extent, target),
                 None if self.is_in_mid_round() || self.is_in_first_table() => waiting(extent),
-                None if self.holds.wants_refresh && self.holds.owed == Owed::Nothing => {
+                None if self.adj_rib_out.wants_refresh
+                    && self.adj_rib_out.owed == Owed::Nothing =>
+                {
                     waiting(extent)
                 }
                 None => deferring(extent, new_target()),
@@ -276,7 +281,7 @@ impl Pull<'_> {
         if !defers && !lane.must_keep_order(past.view) {
             return self.step_to_present(lane, past, within, allowed);
         }
-        if !defers && past.is_near && within == Span::ALL && lane.holds.ranges.len() == 1 {
+        if !defers && past.is_near && within == Span::ALL && lane.adj_rib_out.ranges.len() == 1 {
             let uncut = Allowed {
                 may_cut: false,
                 ..allowed
@@ -286,7 +291,7 @@ impl Pull<'_> {
                 return Some(end);
             }
         }
-        let Some(first) = lane.holds.ranges.having(past.view, within).next() else {
+        let Some(first) = lane.adj_rib_out.ranges.having(past.view, within).next() else {
             return Some(within.end);
         };
         let span = Span::new(first.start, within.end);
@@ -305,11 +310,11 @@ impl Pull<'_> {
             }
             Next::Untouched(end) => {
                 let spans = lane
-                    .holds
+                    .adj_rib_out
                     .ranges
                     .having(past.view, Span::new(span.start, end));
                 let spans = SmallVec::<[Span; 2]>::from_iter(spans);
-                lane.holds
+                lane.adj_rib_out
                     .advance(spans, lane.under_present_rules(past.view));
                 Some(end)
             }
@@ -322,8 +327,8 @@ impl Pull<'_> {
         if past.is_near {
             return lane.now.index;
         }
-        let floor = self.pace.oldest.max(lane.source.whole_from());
-        let usable = floor.max(LogIndex(past.view.index.0 + 1))..=lane.now.index;
+        let low_watermark = self.pace.oldest.max(lane.source.whole_from());
+        let usable = low_watermark.max(LogIndex(past.view.index.0 + 1))..=lane.now.index;
         let target = self.steps.common_targets.choose(lane.rules.id, usable);
         self.tally.note_followed(target);
         target
@@ -345,7 +350,9 @@ impl Pull<'_> {
     ) -> Option<Position> {
         let view = past.view;
         let spans_until = |lane: &Lane<'_>, end| {
-            SmallVec::<[Span; 2]>::from_iter(lane.holds.ranges.having(view, Span::new(start, end)))
+            SmallVec::<[Span; 2]>::from_iter(
+                lane.adj_rib_out.ranges.having(view, Span::new(start, end)),
+            )
         };
         if past.scope == Scope::Changed && !past.is_near && !view.is_stale {
             let step = (&spans_until(lane, end)[..], scope);
@@ -417,6 +424,6 @@ impl Pull<'_> {
             let deferred = Some(to.deferred_from).filter(|_| is_whole && to.defers_withdrawals());
             (self.steps.targets_sent).extend([to.index].into_iter().chain(deferred));
         }
-        lane.holds.advance(spans, to);
+        lane.adj_rib_out.advance(spans, to);
     }
 }

@@ -102,10 +102,15 @@ impl ImportCensus {
         let sources = excerpt.sources().iter();
         let groups = Vec::from_iter(sources.map(|it| config.peer(it.address).map(|it| &it.group)));
         let group = |row: &Row| groups[excerpt.source_number(row)];
-        let facts = self.importer.facts.clone();
+        let roas_and_costs = self.importer.roas_and_costs.clone();
         let class = |row: &Row| {
             group(row).map_or(0, |it| {
-                import_class((&row.key, excerpt.bytes(row)), &it.import, &config, &facts)
+                import_class(
+                    (&row.key, excerpt.bytes(row)),
+                    &it.import,
+                    &config,
+                    &roas_and_costs,
+                )
             })
         };
         let mut terms = Vec::new();

@@ -8,7 +8,7 @@ use guard::Quarantine;
 
 use super::{destination, import_class};
 use crate::{
-    Facts, Source,
+    RoasAndCosts, Source,
     best::{Merit, Ties},
     import::{Buffers, Import, Refused},
 };
@@ -36,25 +36,29 @@ pub(super) enum Cause {
 /// Runs import, as a shard's owner does. Its caller guards it, and discards it after a bug.
 pub struct Importer {
     pub(super) config: Arc<Config>,
-    pub(super) facts: Arc<Facts>,
+    pub(super) roas_and_costs: Arc<RoasAndCosts>,
     quarantine: Arc<Quarantine>,
     buffers: Buffers,
 }
 
 impl Importer {
     /// For the rules of `config`.
-    pub fn new(config: &Arc<Config>, quarantine: &Arc<Quarantine>, facts: &Arc<Facts>) -> Importer {
+    pub fn new(
+        config: &Arc<Config>,
+        quarantine: &Arc<Quarantine>,
+        roas_and_costs: &Arc<RoasAndCosts>,
+    ) -> Importer {
         Importer {
             config: Arc::clone(config),
             quarantine: Arc::clone(quarantine),
-            facts: Arc::clone(facts),
+            roas_and_costs: Arc::clone(roas_and_costs),
             buffers: Buffers::new(0),
         }
     }
 
     /// Routes of one family and class fare alike under `policy`, given these attributes.
     pub fn class_of(&self, key: &Key, attrs: &[u8], policy: &config::Policy) -> u64 {
-        import_class((key, attrs), policy, &self.config, &self.facts)
+        import_class((key, attrs), policy, &self.config, &self.roas_and_costs)
     }
 
     /// Imports one route, and tells `matched` the terms that it matches. A long policy can take seconds
@@ -84,8 +88,13 @@ impl Importer {
         if !import.match_ahead(attrs, &mut self.buffers) {
             return Poll::Pending;
         }
-        let to = import.validated(destination(key), attrs, &self.facts);
-        let imported = import.trace((to, &self.facts), attrs, &mut self.buffers, matched);
+        let to = import.validated(destination(key), attrs, &self.roas_and_costs);
+        let imported = import.trace(
+            (to, &self.roas_and_costs),
+            attrs,
+            &mut self.buffers,
+            matched,
+        );
         let accepted = imported.map_err(Cause::Import).map(|it| Accepted {
             attrs: (it.decision.best()).map_or_else(Vec::new, |path| path.attrs.to_vec()),
             merit: it.merit,

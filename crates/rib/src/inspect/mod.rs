@@ -46,13 +46,13 @@ fn import_class(
     (key, attrs): (&Key, &[u8]),
     policy: &Policy,
     config: &config::Config,
-    facts: &crate::Facts,
+    roas_and_costs: &crate::RoasAndCosts,
 ) -> u64 {
     if !policy.validates() {
         return class_of(key, policy);
     }
     let to = destination(key);
-    policy.class(to.with_validity(facts.validity(to, attrs, config.router.asn)))
+    policy.class(to.with_validity(roas_and_costs.validity(to, attrs, config.router.asn)))
 }
 
 /// Keys of one family and class fare alike under `policy`, given the same path.

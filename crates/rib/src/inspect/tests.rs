@@ -474,7 +474,7 @@ fn bug_909_a_preview_offers_the_next_path_of_a_membership_whose_best_is_hidden()
 
 #[test]
 fn bug_1221_a_further_cache_can_be_previewed_only_behind_one_that_works() {
-    use crate::facts::{CacheState, RoaState, RoaSummary};
+    use crate::roas_and_costs::{CacheState, RoaState, RoaSummary};
     let configs = ["", ", 'b:323'"].map(|more| {
         Config::parse(&format!(
             "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
@@ -486,13 +486,13 @@ fn bug_1221_a_further_cache_can_be_previewed_only_behind_one_that_works() {
         .unwrap()
     });
     let lacks_input = |cache| {
-        let mut facts = crate::Facts::default();
-        facts.set_roa_summary(RoaSummary {
+        let mut roas_and_costs = crate::RoasAndCosts::default();
+        roas_and_costs.set_roa_summary(RoaSummary {
             state: RoaState::Loaded,
             caches: vec![("a:323".to_owned(), cache)],
             ..RoaSummary::default()
         });
-        Preview::missing_input(configs.each_ref(), &facts).is_some()
+        Preview::missing_input(configs.each_ref(), &roas_and_costs).is_some()
     };
     assert!(!lacks_input(CacheState::InUse(1)));
     assert!(lacks_input(CacheState::Failed(String::new())));

@@ -50,7 +50,7 @@ impl<'a, F: TableFormat> Histories<'a, F> {
             let last = self.entries.get(self.last[number as usize] as usize);
             (last.is_some_and(|it| it.index > from) || is_meant(number))
                 && !row.is_vacant()
-                && span.within(row.home.span()).is_some()
+                && span.within(row.bucket.span()).is_some()
         });
         let placed = rows.map(|(number, row)| (row.position(), number));
         let mut rows = Vec::from_iter(placed.filter(|it| span.contains(it.0)));

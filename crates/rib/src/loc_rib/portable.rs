@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! routes: | count | (length, decision) or (zero, name) ... | route ... |
-//! route:  | NLRI | home | flags | index, if DATED | level ..., unless ABSENT or SHED |
+//! route:  | NLRI | bucket | flags | index, if DATED | level ..., unless ABSENT or SHED |
 //! level:  | number of its decision, with MORE if a fallback follows | payload | its index, if MORE |
 //! ```
 
@@ -18,7 +18,7 @@ use super::{
     told::{Name, ToldDecisions},
     values::Value,
 };
-use crate::{Decision, family::TableFormat, position::Home, routes::read_counted};
+use crate::{Decision, family::TableFormat, position::Bucket, routes::read_counted};
 
 const DATED: u8 = 1;
 const ABSENT: u8 = 2;
@@ -52,7 +52,7 @@ impl<'a> Writer<'a> {
     ) {
         let (out, is_dated) = (&mut self.routes, date > LogIndex(0));
         F::write(&row.key, F::Payload::WITHDRAWN, out);
-        out.extend(row.home.0.to_be_bytes());
+        out.extend(row.bucket.0.to_be_bytes());
         let flags = [
             (is_dated, DATED),
             (value.is_absent(), ABSENT),
@@ -107,7 +107,7 @@ enum Listed<'a> {
 
 pub(super) struct Route<F: TableFormat> {
     pub(super) key: F::Key,
-    pub(super) home: Home,
+    pub(super) bucket: Bucket,
     pub(super) date: LogIndex,
     is_shed: bool,
     levels: std::ops::Range<usize>,
@@ -143,7 +143,7 @@ impl<'a, F: TableFormat> Routes<'a, F> {
         };
         while !reader.is_empty() {
             let (key, _) = F::read(&mut reader)?;
-            let home = Home::read(&mut reader)?;
+            let bucket = Bucket::read(&mut reader)?;
             let flags = reader.u8()?;
             let date = index_if(flags & DATED != 0, &mut reader)?;
             let (first, mut has_more) = (levels.len(), flags & (ABSENT | SHED) == 0);
@@ -156,7 +156,7 @@ impl<'a, F: TableFormat> Routes<'a, F> {
             }
             all.push(Route {
                 key,
-                home,
+                bucket,
                 date,
                 is_shed: flags & SHED != 0,
                 levels: first..levels.len(),

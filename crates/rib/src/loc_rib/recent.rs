@@ -11,13 +11,13 @@ use super::table::Table;
 use crate::{
     family::TableFormat,
     limits::{
-        BURST_HOMES, CALM_CHANGES, LEAST_BURST_CHANGES, NEAR_CHANGES, RETURNED_SPANS,
+        BURST_BUCKETS, CALM_CHANGES, LEAST_BURST_CHANGES, NEAR_CHANGES, RETURNED_SPANS,
         TRICKLE_CHANGES,
     },
-    position::{Home, Span},
+    position::{Bucket, Span},
 };
 
-/// A burst's home is remembered if at least one in so many of its routes has changed.
+/// A burst's bucket is remembered if at least one in so many of its routes has changed.
 const ROWS_PER_CHANGE: usize = 8;
 
 /// By rising index.
@@ -29,9 +29,9 @@ pub(crate) struct Recent {
     pub(crate) trickle: Places,
     /// No change after this index is missing there.
     complete_from: LogIndex,
-    /// The homes in which the latest bursts lay, the oldest first.
-    pub(crate) bursts: ArrayVec<Burst, BURST_HOMES>,
-    /// The new positions of the latest routes that returned under another home.
+    /// The buckets in which the latest bursts lay, the oldest first.
+    pub(crate) bursts: ArrayVec<Burst, BURST_BUCKETS>,
+    /// The new positions of the latest routes that returned under another bucket.
     pub(crate) returned: Places,
     /// Those of this index were too many to overtake anything.
     crowded_at: LogIndex,
@@ -39,10 +39,10 @@ pub(crate) struct Recent {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Burst {
-    pub(crate) home: Home,
+    pub(crate) bucket: Bucket,
     /// That of its last change there.
     pub(crate) index: LogIndex,
-    /// Equal for the homes of one burst.
+    /// Equal for the buckets of one burst.
     pub(crate) until: LogIndex,
 }
 
@@ -61,9 +61,9 @@ impl<F: TableFormat> Table<F> {
         &self.recent
     }
 
-    /// Routes that return to one home together take one entry.
-    pub(super) fn note_return(&mut self, key: &F::Key, home: Home, index: LogIndex) {
-        let (whole_from, place) = (self.whole_from(), Span::of_place(home.position::<F>(key)));
+    /// Routes that return to one bucket together take one entry.
+    pub(super) fn note_return(&mut self, key: &F::Key, bucket: Bucket, index: LogIndex) {
+        let (whole_from, place) = (self.whole_from(), Span::of_place(bucket.position::<F>(key)));
         let Recent {
             returned,
             crowded_at,
@@ -71,7 +71,7 @@ impl<F: TableFormat> Table<F> {
         } = &mut self.recent;
         match returned.back_mut() {
             _ if *crowded_at == index => return,
-            Some((at, span)) if *at == index && home.span().contains(span.start) => {
+            Some((at, span)) if *at == index && bucket.span().contains(span.start) => {
                 *span = Span::new(span.start.min(place.start), span.end.max(place.end));
             }
             _ => returned.push_back((index, place)),
@@ -129,38 +129,38 @@ impl<F: TableFormat> Table<F> {
         *complete_from = dropped.fold(*complete_from, |last, it| last.max(it.0));
     }
 
-    /// Notes the homes of a burst, unless it is scattered over so many that each would split a peer's range in vain.
+    /// Notes the buckets of a burst, unless it is scattered over so many that each would split a peer's range in vain.
     fn note_burst(&mut self, (after, until): (LogIndex, LogIndex), least_changes: usize) {
         let changed = || self.pages(Span::ALL).filter(|it| it.changed > after);
         // In order, each with its last change, and how many more rows it may have.
-        let mut homes = ArrayVec::<(Home, LogIndex, isize), BURST_HOMES>::new();
+        let mut buckets = ArrayVec::<(Bucket, LogIndex, isize), BURST_BUCKETS>::new();
         for page in changed() {
             for entry in page.since(after).iter().take_while(|it| it.index <= until) {
-                let home = page.rows[entry.row as usize].home;
-                let at = homes.partition_point(|it| it.0 < home);
-                let is_new = homes.get(at).is_none_or(|it| it.0 != home);
-                if is_new && homes.try_insert(at, (home, entry.index, 0)).is_err() {
+                let bucket = page.rows[entry.row as usize].bucket;
+                let at = buckets.partition_point(|it| it.0 < bucket);
+                let is_new = buckets.get(at).is_none_or(|it| it.0 != bucket);
+                if is_new && buckets.try_insert(at, (bucket, entry.index, 0)).is_err() {
                     return;
                 }
-                let (_, index, rows) = &mut homes[at];
+                let (_, index, rows) = &mut buckets[at];
                 (*index, *rows) = (entry.index.max(*index), *rows + ROWS_PER_CHANGE as isize);
             }
         }
-        homes.retain(|it| it.2 >= (least_changes * ROWS_PER_CHANGE) as isize);
-        let spans = ArrayVec::<_, BURST_HOMES>::from_iter(homes.iter().map(|it| it.0.span()));
+        buckets.retain(|it| it.2 >= (least_changes * ROWS_PER_CHANGE) as isize);
+        let spans = ArrayVec::<_, BURST_BUCKETS>::from_iter(buckets.iter().map(|it| it.0.span()));
         let pages = changed().filter(|page| spans.iter().any(|it| it.within(page.span).is_some()));
-        for run in pages.flat_map(|it| it.rows.chunk_by(|a, b| a.home == b.home)) {
-            if let Ok(at) = homes.binary_search_by_key(&run[0].home, |it| it.0) {
-                homes[at].2 -= run.len() as isize;
+        for run in pages.flat_map(|it| it.rows.chunk_by(|a, b| a.bucket == b.bucket)) {
+            if let Ok(at) = buckets.binary_search_by_key(&run[0].bucket, |it| it.0) {
+                buckets[at].2 -= run.len() as isize;
             }
         }
-        homes.retain(|it| it.2 >= 0);
+        buckets.retain(|it| it.2 >= 0);
         let bursts = &mut self.recent.bursts;
-        bursts.drain(..homes.len().saturating_sub(bursts.remaining_capacity()));
-        bursts.extend(
-            homes
-                .into_iter()
-                .map(|(home, index, _)| Burst { home, index, until }),
-        );
+        bursts.drain(..buckets.len().saturating_sub(bursts.remaining_capacity()));
+        bursts.extend(buckets.into_iter().map(|(bucket, index, _)| Burst {
+            bucket,
+            index,
+            until,
+        }));
     }
 }

@@ -1,4 +1,4 @@
-//! Whether a withdrawn VPN or EVPN route may have been replaced by one that lies in another home.
+//! Whether a withdrawn VPN or EVPN route may have been replaced by one that lies in another bucket.
 //!
 //! A route *arrives* when it appears or changes its route targets, as a PE may then begin to import it. It can replace only
 //! routes that differ from it in the route distinguisher. Without such a pair, export needs no `withdrawal_order`.
@@ -10,30 +10,30 @@ use std::hash::BuildHasher;
 use ids::LogIndex;
 
 use crate::{
-    Decision, family::TableFormat, position::Home, secret::SecretHash, target_filter::targets_of,
+    Decision, family::TableFormat, position::Bucket, secret::SecretHash, target_filter::targets_of,
 };
 
-const ROUTES_PER_BUCKET: usize = 4;
-const LEAST_BUCKETS: usize = 16;
+const ROUTES_PER_CELL: usize = 4;
+const LEAST_CELLS: usize = 16;
 /// They take 6 MiB.
-const MOST_BUCKETS: usize = 1 << 18;
+const MOST_CELLS: usize = 1 << 18;
 
-/// A hash of a route's key without the route distinguisher, and the route's home.
-type Placed = (u64, Home);
+/// A hash of a route's key without the route distinguisher, and the route's bucket.
+type Placed = (u64, Bucket);
 
 #[derive(Clone, Copy, Default)]
-struct Bucket {
-    /// The high half of the hash, and the home, of the last route that arrived.
+struct Cell {
+    /// The high half of the hash, and the bucket, of the last route that arrived.
     last_route: (u32, u32),
     last_arrival: LogIndex,
-    /// That of the last route with another hash or home.
+    /// That of the last route with another hash or bucket.
     earlier_arrival: LogIndex,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Replacements {
     /// None, or a power of two.
-    buckets: Vec<Bucket>,
+    cells: Vec<Cell>,
     /// A batch may list a withdrawal before its replacement, so these are looked up at its end.
     withdrawn: Vec<Placed>,
     last: LogIndex,
@@ -49,12 +49,12 @@ impl Replacements {
     /// Follows a route from one decision to the next, in a table of so many `routes`.
     pub(super) fn note_change<F: TableFormat>(
         &mut self,
-        (key, home): (&F::Key, Home),
+        (key, bucket): (&F::Key, Bucket),
         [old, new]: [Option<Decision<'_>>; 2],
         index: LogIndex,
         routes: usize,
     ) {
-        let placed = || (SecretHash.hash_one(F::without_rd(key)), home);
+        let placed = || (SecretHash.hash_one(F::without_rd(key)), bucket);
         match (old, new) {
             (_, None) => self.withdrawn.push(placed()),
             (Some(old), Some(new)) if all_targets(old).eq(all_targets(new)) => {}
@@ -66,13 +66,13 @@ impl Replacements {
     }
 
     pub(super) fn end_batch(&mut self) {
-        for (hash, Home(home)) in std::mem::take(&mut self.withdrawn) {
-            let bucket = self.bucket(hash);
-            let (last_hash, last_home) = bucket.last_route;
-            // Export keeps the routes of one prefix together within a home.
-            let arrival = match last_hash == high_half(hash) && last_home != home {
-                true => bucket.last_arrival,
-                false => bucket.earlier_arrival,
+        for (hash, Bucket(bucket)) in std::mem::take(&mut self.withdrawn) {
+            let cell = self.cell(hash);
+            let (last_hash, last_bucket) = cell.last_route;
+            // Export keeps the routes of one prefix together within a bucket.
+            let arrival = match last_hash == high_half(hash) && last_bucket != bucket {
+                true => cell.last_arrival,
+                false => cell.earlier_arrival,
             };
             self.last = self.last.max(arrival);
         }
@@ -80,34 +80,34 @@ impl Replacements {
 
     /// A copied table does not know what was withdrawn up to the index at which its past begins.
     pub(super) fn end_copy(&mut self, index: LogIndex) {
-        if !self.buckets.is_empty() {
+        if !self.cells.is_empty() {
             self.last = index;
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
-        size_of_val(&*self.buckets)
+        size_of_val(&*self.cells)
     }
 
-    fn note_arrival(&mut self, (hash, Home(home)): Placed, index: LogIndex) {
-        let (bucket, route) = (self.bucket(hash), (high_half(hash), home));
-        if bucket.last_route != route {
-            bucket.earlier_arrival = bucket.last_arrival;
+    fn note_arrival(&mut self, (hash, Bucket(bucket)): Placed, index: LogIndex) {
+        let (cell, route) = (self.cell(hash), (high_half(hash), bucket));
+        if cell.last_route != route {
+            cell.earlier_arrival = cell.last_arrival;
         }
-        (bucket.last_route, bucket.last_arrival) = (route, index);
+        (cell.last_route, cell.last_arrival) = (route, index);
     }
 
-    fn bucket(&mut self, hash: u64) -> &mut Bucket {
-        let number = hash as usize & (self.buckets.len() - 1);
-        &mut self.buckets[number]
+    fn cell(&mut self, hash: u64) -> &mut Cell {
+        let number = hash as usize & (self.cells.len() - 1);
+        &mut self.cells[number]
     }
 
-    /// Both halves of a bucket inherit its arrivals.
+    /// Both halves of a cell inherit its arrivals.
     fn grow_for(&mut self, routes: usize) {
-        if self.buckets.is_empty() {
-            self.buckets = vec![Bucket::default(); LEAST_BUCKETS];
-        } else if self.buckets.len() < MOST_BUCKETS.min(routes / ROUTES_PER_BUCKET) {
-            self.buckets.extend_from_within(..);
+        if self.cells.is_empty() {
+            self.cells = vec![Cell::default(); LEAST_CELLS];
+        } else if self.cells.len() < MOST_CELLS.min(routes / ROUTES_PER_CELL) {
+            self.cells.extend_from_within(..);
         }
     }
 }

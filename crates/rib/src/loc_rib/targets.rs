@@ -1,6 +1,6 @@
-//! Each page's index from route targets to homes, by which a filter finds its routes (RFC 4684).
+//! Each page's index from route targets to buckets, by which a filter finds its routes (RFC 4684).
 //!
-//! A route lies in the home of the lowest target with which it appeared, and may have others. The index covers the
+//! A route lies in the bucket of the lowest target with which it appeared, and may have others. The index covers the
 //! present values, with their fallbacks, and those since it was last made afresh, which it is whenever it has doubled.
 //! It may name too much, but never has many more entries than its page has rows (I9).
 
@@ -18,24 +18,24 @@ use crate::{
     Decision, TargetFilter,
     family::TableFormat,
     limits::INDEXED_TARGETS,
-    position::{Home, Span},
+    position::{Bucket, Span},
     secret::SecretHash,
     target_filter::targets_of,
 };
 
 /// Stands for all targets. No route target has this value, and it sorts first.
 const ANY: u64 = 0;
-/// A decision's further targets are indexed once for the whole page, with [`Home::NONE`]. Its home is listed under this value.
+/// A decision's further targets are indexed once for the whole page, with [`Bucket::NONE`]. Its bucket is listed under this value.
 const FURTHER: u64 = 1;
-/// So many targets of a decision are indexed with its home.
+/// So many targets of a decision are indexed with its bucket.
 const FIRST_TARGETS: usize = INDEXED_TARGETS.div_ceil(8);
-/// A decision with more makes every filter look at its home. An UPDATE of 4,096 bytes cannot carry so many.
+/// A decision with more makes every filter look at its bucket. An UPDATE of 4,096 bytes cannot carry so many.
 const MOST_TARGETS: usize = 8 * INDEXED_TARGETS;
 
 #[derive(Clone, Default)]
 pub(super) struct Targets {
     /// In order.
-    entries: Vec<(u64, Home)>,
+    entries: Vec<(u64, Bucket)>,
     /// How many there were when it was last made afresh.
     needed: usize,
     /// It covers the values of all indexes from here on.
@@ -43,13 +43,13 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    fn add(&mut self, entry: (u64, Home)) {
+    fn add(&mut self, entry: (u64, Bucket)) {
         if let Err(at) = self.entries.binary_search(&entry) {
             self.entries.insert(at, entry);
         }
     }
 
-    fn of(mut entries: Vec<(u64, Home)>, covers_from: LogIndex) -> Targets {
+    fn of(mut entries: Vec<(u64, Bucket)>, covers_from: LogIndex) -> Targets {
         entries.sort_unstable();
         entries.dedup();
         entries.shrink_to_fit();
@@ -62,40 +62,40 @@ impl Targets {
     }
 
     /// Some come more than once.
-    fn homes<'a>(&'a self, filter: &'a TargetFilter) -> impl Iterator<Item = Home> {
+    fn buckets<'a>(&'a self, filter: &'a TargetFilter) -> impl Iterator<Item = Bucket> {
         let any = self.entries.partition_point(|it| it.0 == ANY);
         let (any, others) = self.entries.split_at(any);
         let (mut further, named) = others.split_at(others.partition_point(|it| it.0 == FURTHER));
-        let homes = (any.iter().map(|it| it.1)).chain(filter.select(named).copied());
-        homes.flat_map(move |home| {
-            let own = Some(home).filter(|&it| it != Home::NONE);
+        let buckets = (any.iter().map(|it| it.1)).chain(filter.select(named).copied());
+        buckets.flat_map(move |bucket| {
+            let own = Some(bucket).filter(|&it| it != Bucket::NONE);
             let all = own.map_or_else(|| std::mem::take(&mut further), |_| &[]);
             all.iter().map(|it| it.1).chain(own)
         })
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<(u64, Home)>()
+        self.entries.capacity() * size_of::<(u64, Bucket)>()
     }
 }
 
 /// A path without a target is passed by the default target, which no entry could say.
 #[inline]
-fn for_each_entry(decision: Decision<'_>, home: Home, mut each: impl FnMut((u64, Home))) {
+fn for_each_entry(decision: Decision<'_>, bucket: Bucket, mut each: impl FnMut((u64, Bucket))) {
     let (mut count, mut first) = (0, ArrayVec::<u64, FIRST_TARGETS>::new());
     for path in decision.paths() {
         let before = count;
         for target in targets_of(path.attrs).take(MOST_TARGETS - count) {
             if first.contains(&target) || first.try_push(target).is_ok() {
-                each((target, home));
+                each((target, bucket));
             } else {
-                each((target, Home::NONE));
-                each((FURTHER, home));
+                each((target, Bucket::NONE));
+                each((FURTHER, bucket));
             }
             count += 1;
         }
         if count == before || count == MOST_TARGETS {
-            return each((ANY, home));
+            return each((ANY, bucket));
         }
     }
 }
@@ -105,9 +105,9 @@ impl<F: TableFormat> Table<F> {
     #[inline]
     pub(super) fn index_targets(&mut self, id: RowId) {
         let page = self.pages.page_mut(id.page);
-        let Row { key, home, value } = &page.rows[id.row as usize];
+        let Row { key, bucket, value } = &page.rows[id.row as usize];
         // Routes that change alike are mostly neighbours, and the index covers every present value.
-        let is_like = |it: &Row<F>| (it.home, it.value.id) == (*home, value.id);
+        let is_like = |it: &Row<F>| (it.bucket, it.value.id) == (*bucket, value.id);
         if !F::family(key).is_constrained()
             || page.rows[..id.row as usize].last().is_some_and(is_like)
         {
@@ -117,7 +117,7 @@ impl<F: TableFormat> Table<F> {
         let new_levels = self.copying.as_ref().map_or(1, |_| usize::MAX);
         for (decision, _) in self.values.levels(value).take(new_levels) {
             let decision = self.values.decisions.get(decision);
-            for_each_entry(decision, *home, |it| page.targets.add(it));
+            for_each_entry(decision, *bucket, |it| page.targets.add(it));
         }
         if page.targets.entries.len() > 2 * page.targets.needed + page.len() / 4 + INDEXED_TARGETS {
             page.index_afresh(&self.values);
@@ -129,13 +129,13 @@ impl<F: TableFormat> Page<F> {
     #[cold]
     fn index_afresh(&mut self, values: &Values<F::Payload>) {
         let mut entries = HashSet::with_hasher(SecretHash);
-        let runs = (self.rows).chunk_by(|a, b| (a.home, a.value.id) == (b.home, b.value.id));
-        for Row { home, value, .. } in runs.map(|it| &it[0]) {
+        let runs = (self.rows).chunk_by(|a, b| (a.bucket, a.value.id) == (b.bucket, b.value.id));
+        for Row { bucket, value, .. } in runs.map(|it| &it[0]) {
             for (decision, _) in values.levels(value) {
                 let decision = values.decisions.get(decision);
                 match entries.len() > self.len() + MOST_TARGETS {
-                    true => _ = entries.insert((ANY, *home)),
-                    false => for_each_entry(decision, *home, |it| _ = entries.insert(it)),
+                    true => _ = entries.insert((ANY, *bucket)),
+                    false => for_each_entry(decision, *bucket, |it| _ = entries.insert(it)),
                 }
             }
         }
@@ -149,13 +149,13 @@ impl<F: TableFormat> Page<F> {
         for page in [self, old] {
             let mut entries = std::mem::take(&mut page.targets.entries);
             if !entries.is_empty() {
-                let runs = page.rows.chunk_by(|a, b| a.home == b.home);
-                let homes = HashSet::<_, SecretHash>::from_iter(runs.map(|it| it[0].home));
+                let runs = page.rows.chunk_by(|a, b| a.bucket == b.bucket);
+                let buckets = HashSet::<_, SecretHash>::from_iter(runs.map(|it| it[0].bucket));
                 let has_further =
-                    (entries.iter()).any(|it| it.0 == FURTHER && homes.contains(&it.1));
+                    (entries.iter()).any(|it| it.0 == FURTHER && buckets.contains(&it.1));
                 entries.retain(|it| match it.1 {
-                    Home::NONE => has_further,
-                    home => homes.contains(&home),
+                    Bucket::NONE => has_further,
+                    bucket => buckets.contains(&bucket),
                 });
             }
             if entries.len() > 4 * (page.len() + MOST_TARGETS) {
@@ -168,7 +168,7 @@ impl<F: TableFormat> Page<F> {
     /// False if none of its routes now has a target that is in `filter`.
     #[inline]
     pub(crate) fn may_have(&self, filter: &TargetFilter) -> bool {
-        self.targets.homes(filter).next().is_some()
+        self.targets.buckets(filter).next().is_some()
     }
 
     /// False if none had one at an index either. That reads no undo entry.
@@ -184,12 +184,12 @@ impl<F: TableFormat> Page<F> {
         from: LogIndex,
         filter: &TargetFilter,
         seen: &mut Seen,
-        each: impl FnMut((Home, &'a F::Key), &Value<F::Payload>, &'a Value<F::Payload>),
+        each: impl FnMut((Bucket, &'a F::Key), &Value<F::Payload>, &'a Value<F::Payload>),
     ) {
-        let mut homes = Vec::from_iter(self.targets.homes(filter));
-        homes.sort_unstable();
-        homes.dedup();
-        let is_meant = |home| homes.binary_search(&home).is_ok();
-        self.diff_in(span, from, (!homes.is_empty(), is_meant), seen, each);
+        let mut buckets = Vec::from_iter(self.targets.buckets(filter));
+        buckets.sort_unstable();
+        buckets.dedup();
+        let is_meant = |bucket| buckets.binary_search(&bucket).is_ok();
+        self.diff_in(span, from, (!buckets.is_empty(), is_meant), seen, each);
     }
 }

@@ -25,7 +25,7 @@ use crate::{
     Malformed,
     family::TableFormat,
     limits::SLICE,
-    position::{Home, Position, Span},
+    position::{Bucket, Position, Span},
     secret::SecretHash,
 };
 
@@ -74,10 +74,10 @@ fn oldest(pins: &[Pin]) -> LogIndex {
 }
 
 /// Names a row on every node.
-type RowName<K> = (K, Home, LogIndex);
+type RowName<K> = (K, Bucket, LogIndex);
 
 fn name_of<F: TableFormat>(route: &Route<F>) -> RowName<F::Key> {
-    (route.key.clone(), route.home, route.date)
+    (route.key.clone(), route.bucket, route.date)
 }
 
 impl<F: TableFormat> Table<F> {
@@ -281,7 +281,7 @@ impl<F: TableFormat> Table<F> {
     fn retire_moved(&self, routes: &mut [Route<F>]) {
         for route in routes.iter_mut().filter(|it| it.date == LogIndex(0)) {
             let row = self.pages.find(&route.key).map(|id| self.pages.row(id));
-            if row.is_some_and(|row| row.home != route.home) {
+            if row.is_some_and(|row| row.bucket != route.bucket) {
                 route.date = self.changed;
             }
         }
@@ -298,7 +298,7 @@ impl<F: TableFormat> Table<F> {
         }
         routes.iter().filter(|it| it.date == LogIndex(0)).any(|it| {
             let row = self.pages.find(&it.key).map(|id| self.pages.row(id));
-            row.is_some_and(|row| row.home != it.home) || moved.contains(&it.key)
+            row.is_some_and(|row| row.bucket != it.bucket) || moved.contains(&it.key)
         })
     }
 
@@ -307,7 +307,7 @@ impl<F: TableFormat> Table<F> {
         let each = self.pages(span).flat_map(|page| {
             page.retired.iter().map(|(&number, &index)| {
                 let row = &page.rows[number as usize];
-                ((row.key.clone(), row.home, index), number)
+                ((row.key.clone(), row.bucket, index), number)
             })
         });
         each.collect()
@@ -319,9 +319,9 @@ impl<F: TableFormat> Table<F> {
         let rows = routes.all.chunk_by(|a, b| name_of(a) == name_of(b));
         for route in rows.filter_map(|values| values.iter().find(|it| !it.is_absent())) {
             if route.date == LogIndex(0) && self.pages.find(&route.key).is_none() {
-                self.pages.add(&route.key, route.home);
+                self.pages.add(&route.key, route.bucket);
             } else if route.date > LogIndex(0) && !retired.contains_key(&name_of(route)) {
-                self.pages.add_retired(&route.key, route.home, route.date);
+                self.pages.add_retired(&route.key, route.bucket, route.date);
             }
         }
         let (retired, values) = (self.retired_rows(head.span), self.store_all(routes));
@@ -330,7 +330,7 @@ impl<F: TableFormat> Table<F> {
             let found = match route.date {
                 LogIndex(0) => self.pages.find(&route.key).map(|id| (id.page, id.row)),
                 _ => (retired.get(&name_of(route)))
-                    .map(|&row| (self.pages.at(route.home.position::<F>(&route.key)), row)),
+                    .map(|&row| (self.pages.at(route.bucket.position::<F>(&route.key)), row)),
             };
             found.inspect(|&(page, row)| told.entry(page).or_default().push((row, index, value)));
         }

@@ -2,7 +2,7 @@
 //!
 //! Until a decision has passed the withdraw barrier, its route keeps what it had before as a *fallback*,
 //! and so on back to the last decision that was proven. A peer is due the newest of those *levels* that it
-//! may see. So a withdrawal waits for its proof (I8), and export need not know of proofs.
+//! may see. So a withdrawal waits for its confirmation (I8), and export need not know of confirmations.
 
 use bgp::Payload;
 use ids::LogIndex;

@@ -3,7 +3,7 @@
 //! A decision names the version under which it was proposed. One that new rules leave as it was is
 //! not proposed again. Instead the shard's owner states in the log when it has been through all its
 //! prefixes, and from then on the older decisions hold under that version too. The statement waits
-//! while an older fallback is left (`proofs`).
+//! while an older fallback is left (`confirmations`).
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -208,7 +208,7 @@ impl Api {
                     .filter(|it| open.contains(&it.0)),
             );
             for &(session @ (peer, _), reason) in &lost {
-                let text = match view.map.duty.speaks() {
+                let text = match view.map.cluster_mode.speaks() {
                     true => {
                         tracing::warn!(%peer, "session ended: {reason}");
                         format!("session ended: {reason}")
@@ -219,7 +219,7 @@ impl Api {
                 log.write_loss(session, event, reason, now());
             }
             log.trim();
-            lost.len() as u64 * u64::from(view.map.duty.speaks())
+            lost.len() as u64 * u64::from(view.map.cluster_mode.speaks())
         };
         let count = move |worker: &mut node::Worker, _| worker.count_lost_sessions(count);
         Ok(self.handle.on_worker(node::Threads::LOG, count).await?)

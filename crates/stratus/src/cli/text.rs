@@ -100,7 +100,7 @@ pub(super) fn summary(summary: &Summary) -> String {
             .map(|it| format!("Wrong address: {it}\n")),
     );
     text.extend(cluster.doubts.iter().map(|it| format!("Unknown: {it}\n")));
-    text.extend(cluster.nodes.iter().map(broken_ways));
+    text.extend(cluster.nodes.iter().map(broken_data_paths));
     for node in cluster.nodes.iter().filter(|node| node.leaving) {
         let reason = node.needed.as_deref().unwrap_or("it is draining");
         text += &format!(
@@ -140,12 +140,12 @@ pub(super) fn summary(summary: &Summary) -> String {
 }
 
 /// A line for each broken way to a node, one for its sessions that a standby sends for, and one if it lacks its pins.
-fn broken_ways(node: &Node) -> String {
+fn broken_data_paths(node: &Node) -> String {
     let Some(stats) = &node.stats else {
         return String::new();
     };
     let mut text = String::new();
-    for way in &stats.broken_ways {
+    for way in &stats.broken_data_paths {
         let (by, remedy) = match way.through_router {
             true => ("through the router to a door of", ""),
             false => ("to", "; peers' packets take the nodes' own link instead"),
@@ -157,8 +157,8 @@ fn broken_ways(node: &Node) -> String {
         let (count, name) = (stats.awaited_peers, &node.name);
         text += &format!("Restarting: {name} awaits the tables of {count} known peers\n");
     }
-    if stats.detoured_sessions > 0 {
-        let (count, name) = (stats.detoured_sessions, &node.name);
+    if stats.relayed_sessions > 0 {
+        let (count, name) = (stats.relayed_sessions, &node.name);
         text +=
             &format!("Detoured: {count} of the sessions of {name} stalled, and go by a standby\n");
     }
@@ -223,7 +223,7 @@ pub(super) fn cluster(all: &Summary) -> String {
             node.slots,
             node.shards,
             stat(|stats| stats.paths),
-            node.doors,
+            node.vips,
             or_dash(node.link.map(|it| format!("{:.1}%", it.loss_percent))),
             or_dash(node.link.map(|it| format!("{:.1}ms", it.round_trip_ms))),
             or_dash(node.stats.as_ref().map(memory)),
@@ -237,7 +237,7 @@ pub(super) fn cluster(all: &Summary) -> String {
     summary(all)
         + &format!(
             "Cluster id: {}\nDuty: {}\n\n",
-            all.cluster.id, all.cluster.duty
+            all.cluster.id, all.cluster.cluster_mode
         )
         + &table([heading].into_iter().chain(rows))
 }

@@ -40,12 +40,12 @@ impl Host {
                 return host;
             }
         };
-        let doors = if nodes.is_some() {
-            config.doors()
+        let vips = if nodes.is_some() {
+            config.vips()
         } else {
             Vec::new()
         };
-        let answers = segment.ask(&node.gateways, &doors);
+        let answers = segment.ask(&node.gateways, &vips);
         for &gateway in &node.gateways {
             let mac = answers.get(&gateway).and_then(|macs| macs.first().copied());
             note(self::gateway(gateway, mac, config, node));
@@ -58,11 +58,11 @@ impl Host {
         {
             note(finding);
         }
-        for door in &doors {
-            let mut macs = answers.get(door).into_iter().flatten();
+        for vip in &vips {
+            let mut macs = answers.get(vip).into_iter().flatten();
             if let Some(rival) = macs.find(|mac| !nodes.unwrap_or_default().contains(mac)) {
                 note(Err(format!(
-                    "{rival}, which is no node, answers for {door}; take the address off that machine, or turn its proxy ARP off"
+                    "{rival}, which is no node, answers for {vip}; take the address off that machine, or turn its proxy ARP off"
                 )));
             }
         }
@@ -128,7 +128,7 @@ fn kernel(config: &Config) -> Result<String, String> {
         .router
         .addresses
         .iter()
-        .chain(&config.steering.doors)
+        .chain(&config.steering.vips)
         .find(|it| is_own(it))
     {
         None => Ok("its kernel owns no service or ingress address".to_owned()),

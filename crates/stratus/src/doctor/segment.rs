@@ -31,7 +31,7 @@ pub(super) enum Segmentation {
     Dropped,
 }
 
-/// Nodes hand frames to each other at the same time, as a door's holder does to an owner.
+/// Nodes hand frames to each other at the same time, as a VIP's holder does to an owner.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Exchange {
     pub(crate) mark: [u8; 8],
@@ -40,13 +40,13 @@ pub(crate) struct Exchange {
     pub(crate) packets: Vec<(IpAddr, IpAddr)>,
 }
 
-/// A node announces a door, and sees whether the gateway then sends to it. Then its holder does the same.
+/// A node announces a VIP, and sees whether the gateway then sends to it. Then its holder does the same.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub(crate) mark: [u8; 8],
     pub(crate) is_holder: bool,
     pub(crate) partner: Mac,
-    pub(crate) door: IpAddr,
+    pub(crate) vip: IpAddr,
     pub(crate) gateway: (IpAddr, Mac),
 }
 
@@ -158,16 +158,16 @@ impl Segment {
         exchange.others.iter().map(result).collect()
     }
 
-    /// Whether the gateway has sent to the door here. None if the partner has not turned up.
+    /// Whether the gateway has sent to the VIP here. None if the partner has not turned up.
     ///
     /// The two tell each other on the segment itself when the holder is ready and when the other is
-    /// done, so that no queue of the nodes' can keep the door away.
+    /// done, so that no queue of the nodes' can keep the VIP away.
     pub(crate) fn claim(&mut self, claim: Claim) -> Option<bool> {
         self.tester.mark = claim.mark;
         let (
             tester,
             Claim {
-                door,
+                vip,
                 gateway,
                 partner,
                 is_holder,
@@ -176,17 +176,17 @@ impl Segment {
         ) = (self.tester, claim);
         let signal = [tester.bundle(partner)];
         let is_signal = |heard| heard == Heard::Bundle(partner);
-        // A router that answers no pings may still send a packet for the door back onto the segment.
+        // A router that answers no pings may still send a packet for the VIP back onto the segment.
         let frames = [
-            tester.announcement(door),
-            tester.ping(door, gateway),
-            tester.packet(gateway.1, door, door, 128),
+            tester.announcement(vip),
+            tester.ping(vip, gateway),
+            tester.packet(gateway.1, vip, vip, 128),
         ];
         let draw = || {
             self.repeat(
                 &frames,
                 ROUNDS,
-                |heard| matches!(heard, Heard::Packet(to, _) if to == door),
+                |heard| matches!(heard, Heard::Packet(to, _) if to == vip),
             )
         };
         if is_holder {

@@ -13,7 +13,7 @@ pub(crate) enum Queue {
     Forwarder,
     /// ARP replies and neighbour advertisements of a gateway, by which we know that the link works.
     GatewayAnswers,
-    /// A gateway's questions for a door.
+    /// A gateway's questions for a VIP.
     GatewayQuestions,
     /// BFD packets whose discriminator begins like ours. They are read before the probes that vouch for them.
     Bfd,

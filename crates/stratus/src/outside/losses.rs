@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use rib::facts::CostSummary;
+use rib::roas_and_costs::CostSummary;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::link_state::Statement;

@@ -1,9 +1,9 @@
-//! The thread that fetches [facts from outside](rib::facts), on the one node that writes them.
+//! The thread that fetches [ROAs and costs](rib::roas_and_costs), on the one node that writes them.
 //!
 //! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
 //! has a `watch` on the BGP-LS routes, and takes a `snapshot` of them, in which `topology` finds shortest paths.
 //! `losses` tells what has left the IGP from what has only left the feed.
-//! `roas` and `costs` say what the facts should be, and the difference goes to the log.
+//! `roas` and `costs` say what the ROAs and costs should be, and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
@@ -27,8 +27,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use node::{Worker, Writer, WriterTerm};
-use rib::Facts;
-use rib::facts::Topic;
+use rib::RoasAndCosts;
+use rib::roas_and_costs::Topic;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -123,7 +123,7 @@ async fn while_writer<S: PartialEq>(
             continue;
         };
         // That version must not be kept for the whole term.
-        writer.facts = Arc::default();
+        writer.roas_and_costs = Arc::default();
         let began = (writer.term, settings(&writer));
         let work = async {
             work(&writer, settings(&writer)).await;
@@ -177,26 +177,33 @@ impl Log<'_> {
     }
 
     /// Forgets what the configuration no longer asks for, once no shard goes by an earlier one that did.
-    async fn forget(self, clear: impl Fn(&mut Facts)) {
+    async fn forget(self, clear: impl Fn(&mut RoasAndCosts)) {
         self.writer_once(|it| it.has_reached_config).await;
         self.commit(clear).await;
     }
 
-    /// Returns the facts once the log has them as `edit` leaves them.
-    async fn commit(self, edit: impl Fn(&mut Facts)) -> Arc<Facts> {
+    /// Returns the ROAs and costs once the log has them as `edit` leaves them.
+    async fn commit(self, edit: impl Fn(&mut RoasAndCosts)) -> Arc<RoasAndCosts> {
         let topic = self.topic;
         loop {
-            let Writer { facts, term, .. } = self
+            let Writer {
+                roas_and_costs,
+                term,
+                ..
+            } = self
                 .writer_once(move |it| !it.are_busy[topic as usize])
                 .await;
-            let mut wanted = Facts::clone(&facts);
+            let mut wanted = RoasAndCosts::clone(&roas_and_costs);
             edit(&mut wanted);
-            let (base, entries) = (facts.version(), facts.transaction_to(&wanted));
+            let (base, entries) = (
+                roas_and_costs.version(),
+                roas_and_costs.transaction_to(&wanted),
+            );
             if entries.is_empty() {
-                return facts;
+                return roas_and_costs;
             }
             let propose = move |worker: &mut Worker| {
-                worker.propose_facts(term, base, (topic, entries));
+                worker.propose_roas_and_costs(term, base, (topic, entries));
                 Some(())
             };
             self.ask(propose).await;

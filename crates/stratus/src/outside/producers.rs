@@ -46,11 +46,11 @@ pub(super) async fn newest(nodes: &Nodes, data_dir: &Path) -> Option<Sources> {
     all.max_by_key(|it| it.0).map(|it| it.1)
 }
 
-/// The facts in the log, and whether the cluster is known to hear no IGP.
-pub(super) async fn look(handle: &Handle) -> (Option<Arc<rib::Facts>>, bool) {
+/// The ROAs and costs in the log, and whether the cluster is known to hear no IGP.
+pub(super) async fn look(handle: &Handle) -> (Option<Arc<rib::RoasAndCosts>>, bool) {
     let (reply, answer) = oneshot::channel();
     let call = move |worker: &mut node::Worker, _| {
-        drop(reply.send((worker.facts(), worker.ignores_igp())))
+        drop(reply.send((worker.roas_and_costs(), worker.ignores_igp())))
     };
     handle.workers[handle.threads.of_deciding()].send_quietly(Letter::Call(Box::new(call)));
     answer.await.unwrap_or_default()
@@ -60,20 +60,22 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
     let mut last = read(data_dir).await.map(|it| it.1);
     loop {
         tokio::time::sleep(ROLE_POLL).await;
-        let (facts, ignores_igp) = look(handle).await;
+        let (roas_and_costs, ignores_igp) = look(handle).await;
         if last.take_if(|_| ignores_igp).is_some() {
             let path = data_dir.join(FILE);
             aside(move || std::fs::remove_file(path)).await;
         }
-        let present = facts.filter(|_| !ignores_igp).and_then(|facts| {
-            let summary = facts
-                .cost_summary()
-                .filter(|it| it.routers > 0 && it.expected.is_none())?;
-            Some((
-                summary.sources.clone(),
-                summary.routers + summary.other_routers,
-            ))
-        });
+        let present = roas_and_costs
+            .filter(|_| !ignores_igp)
+            .and_then(|roas_and_costs| {
+                let summary = roas_and_costs
+                    .cost_summary()
+                    .filter(|it| it.routers > 0 && it.expected.is_none())?;
+                Some((
+                    summary.sources.clone(),
+                    summary.routers + summary.other_routers,
+                ))
+            });
         if let Some(present) = present.filter(|it| last.as_ref() != Some(it)) {
             let bytes = encode(last.insert(present), unix_time().as_millis() as u64);
             let folder = data_dir.to_owned();

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use config::Rpki;
 use futures_util::future::join_all;
-use rib::facts::{CacheState, RoaState, RoaSummary, RoaTable};
+use rib::roas_and_costs::{CacheState, RoaState, RoaSummary, RoaTable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
@@ -63,9 +63,9 @@ pub(super) async fn run(
     (rpki, most_roas): (Option<Rpki>, usize),
 ) {
     let Some(rpki) = rpki else {
-        let clear = |facts: &mut rib::Facts| {
-            facts.set_roas(&RoaTable::default());
-            facts.set_roa_summary(RoaSummary {
+        let clear = |roas_and_costs: &mut rib::RoasAndCosts| {
+            roas_and_costs.set_roas(&RoaTable::default());
+            roas_and_costs.set_roa_summary(RoaSummary {
                 state: RoaState::Absent,
                 ..RoaSummary::default()
             });
@@ -95,7 +95,7 @@ async fn publish(
     disk: &saved::Disk,
     most_roas: usize,
 ) {
-    let inherited = log.writer().await.facts.roa_summary().cloned();
+    let inherited = log.writer().await.roas_and_costs.roa_summary().cloned();
     let mut summary = inherited.unwrap_or_else(|| RoaSummary {
         awaited_since: unix_time(),
         ..RoaSummary::default()
@@ -109,17 +109,17 @@ async fn publish(
         let had_roas = summary.state == RoaState::Loaded;
         let found = findings.borrow_and_update().clone();
         let table = conclude(&mut summary, rpki, found, now).or(restored);
-        let edit = |facts: &mut rib::Facts| {
-            facts.set_roa_summary(summary.clone());
-            table.iter().for_each(|it| facts.set_roas(it));
+        let edit = |roas_and_costs: &mut rib::RoasAndCosts| {
+            roas_and_costs.set_roa_summary(summary.clone());
+            table.iter().for_each(|it| roas_and_costs.set_roas(it));
         };
         // Once ROAs have counted, a loss of power may cost their last changes, but not all of them.
         if !had_roas && summary.state == RoaState::Loaded {
-            let mut first = rib::Facts::default();
+            let mut first = rib::RoasAndCosts::default();
             edit(&mut first);
             disk.save(first).await;
         }
-        let (before, proposed) = (log.writer().await.facts, Instant::now());
+        let (before, proposed) = (log.writer().await.roas_and_costs, Instant::now());
         let pages = log.commit(edit).await.roa_pages_since(&before) as u32;
         drop((before, table));
         // A cache that keeps changing everything has the log for a third of the time at most.
@@ -295,7 +295,9 @@ impl Cache<'_> {
                 node: node.to_owned(),
             });
             sleep_until(asked + LEAST_QUERY_GAP).await;
-            connection.table.share_with(&self.log.writer().await.facts);
+            connection
+                .table
+                .share_with(&self.log.writer().await.roas_and_costs);
             connection.await_news(refresh).await?;
         }
     }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::task::Poll;
 use std::time::Duration;
 
-use rib::facts::{Roa, RoaError, RoaTable};
+use rib::roas_and_costs::{Roa, RoaError, RoaTable};
 use rpki::rtr::client::{Client, PayloadError, PayloadTarget, PayloadUpdate};
 use rpki::rtr::payload::{Action, Payload, Timing};
 use rpki::rtr::{pdu, state::State};

@@ -11,8 +11,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use rib::facts::{RoaState, RoaSummary, RoaTable};
-use rib::{Facts, LogIndex};
+use rib::roas_and_costs::{RoaState, RoaSummary, RoaTable};
+use rib::{LogIndex, RoasAndCosts};
 use tokio::sync::oneshot;
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,14 +39,14 @@ pub(super) struct Saved {
 /// This node's file, and the thread that keeps it up with the log.
 pub(super) struct Disk {
     pub(super) data_dir: PathBuf,
-    urgent: mpsc::SyncSender<(Arc<Facts>, oneshot::Sender<()>)>,
+    urgent: mpsc::SyncSender<(Arc<RoasAndCosts>, oneshot::Sender<()>)>,
 }
 
 impl Disk {
     /// Saves ROAs that the log has yet to get. A disk that fails or hangs holds them up only briefly.
-    pub(super) async fn save(&self, facts: Facts) {
+    pub(super) async fn save(&self, roas_and_costs: RoasAndCosts) {
         let (done, is_done) = oneshot::channel();
-        _ = self.urgent.try_send((facts.into(), done));
+        _ = self.urgent.try_send((roas_and_costs.into(), done));
         _ = tokio::time::timeout(LONGEST_SAVE, is_done).await;
     }
 }
@@ -60,7 +60,7 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Di
     let look = move || {
         let (reply, answer) = mpsc::channel();
         worker.send_quietly(Letter::Call(Box::new(move |it, _| {
-            _ = reply.send(it.facts())
+            _ = reply.send(it.roas_and_costs())
         })));
         answer.recv().ok().flatten()
     };
@@ -69,19 +69,22 @@ pub(super) fn start(data_dir: PathBuf, worker: Mailbox<Letter>) -> io::Result<Di
         loop {
             let request = requests.recv_timeout(std::mem::replace(&mut pause, BETWEEN_LOOKS));
             let (given, _done) = request.ok().unzip();
-            let Some(facts) = given.or_else(|| look().filter(|it| it.version() != saved)) else {
+            let Some(roas_and_costs) = given.or_else(|| look().filter(|it| it.version() != saved))
+            else {
                 continue;
             };
-            saved = facts.version();
-            let bytes = match facts.roa_summary() {
-                Some(summary) if summary.state == RoaState::Loaded => encode(&facts, summary),
-                _ if facts.roa_state() == RoaState::Awaited => continue,
+            saved = roas_and_costs.version();
+            let bytes = match roas_and_costs.roa_summary() {
+                Some(summary) if summary.state == RoaState::Loaded => {
+                    encode(&roas_and_costs, summary)
+                }
+                _ if roas_and_costs.roa_state() == RoaState::Awaited => continue,
                 _ => {
                     _ = fs::remove_file(data_dir.join(FILE));
                     continue;
                 }
             };
-            drop(facts);
+            drop(roas_and_costs);
             pause = pause_after(bytes.len());
             let failure = write(&data_dir, FILE, bytes).err();
             if let Some(error) = failure.as_ref().filter(|_| !has_failed) {
@@ -98,12 +101,12 @@ pub(super) fn pause_after(bytes: usize) -> Duration {
     BETWEEN_SAVES + Duration::from_secs(bytes as u64 / WRITTEN_BYTES_PER_S)
 }
 
-fn encode(facts: &Facts, summary: &RoaSummary) -> Vec<u8> {
+fn encode(roas_and_costs: &RoasAndCosts, summary: &RoaSummary) -> Vec<u8> {
     let (serial, expire_s) = (
         summary.refreshed_at as u32,
         summary.expire_interval_s as u32,
     );
-    rtr::response(facts.roas(), serial, expire_s)
+    rtr::response(roas_and_costs.roas(), serial, expire_s)
 }
 
 pub(super) fn write(data_dir: &Path, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
@@ -174,7 +177,7 @@ async fn saved_roas_are_found_again_and_a_damaged_file_counts_as_none() {
     for (prefix, max_length, asn) in [("192.0.2.0/24", 25, 1), ("2001:db8::1/128", 128, 70_000)] {
         let prefix = prefix.parse().unwrap();
         (table.update(
-            rib::facts::Roa {
+            rib::roas_and_costs::Roa {
                 prefix,
                 max_length,
                 asn,
@@ -188,7 +191,7 @@ async fn saved_roas_are_found_again_and_a_damaged_file_counts_as_none() {
         expire_interval_s: 7200,
         ..RoaSummary::default()
     };
-    let (mut before, mut after) = (Facts::default(), Facts::default());
+    let (mut before, mut after) = (RoasAndCosts::default(), RoasAndCosts::default());
     before.set_roas(&table);
     write(folder.path(), FILE, encode(&before, &summary)).unwrap();
     let (at, stream) = open(folder.path()).await.unwrap();

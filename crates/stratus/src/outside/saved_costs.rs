@@ -6,8 +6,8 @@
 use std::path::Path;
 
 use futures_util::future::join_all;
-use rib::facts::{CostTable, Extent, Roots, columns_of};
-use rib::{Facts, LogIndex};
+use rib::roas_and_costs::{CostTable, Extent, Roots, columns_of};
+use rib::{LogIndex, RoasAndCosts};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,8 +21,13 @@ use crate::runtime::aside;
 
 const FILE: &str = "costs";
 
-fn encode(facts: &Facts) -> Option<Vec<u8>> {
-    postcard::to_stdvec(&facts.cost_table().filter(|it| it.extent == Extent::Whole)?).ok()
+fn encode(roas_and_costs: &RoasAndCosts) -> Option<Vec<u8>> {
+    postcard::to_stdvec(
+        &roas_and_costs
+            .cost_table()
+            .filter(|it| it.extent == Extent::Whole)?,
+    )
+    .ok()
 }
 
 fn decode(bytes: &[u8], roots: &Roots) -> Option<CostTable> {
@@ -78,7 +83,7 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
     let mut next_save = Instant::now();
     loop {
         sleep(BETWEEN_LOOKS).await;
-        let ((facts, ignores_igp), folder) = (look(handle).await, data_dir.to_owned());
+        let ((roas_and_costs, ignores_igp), folder) = (look(handle).await, data_dir.to_owned());
         if ignores_igp {
             if !std::mem::replace(&mut is_removed, true) {
                 (seen, checksum) = (LogIndex(0), None);
@@ -87,13 +92,14 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
             continue;
         }
         let is_due = Instant::now() >= next_save;
-        let Some(facts) = facts.filter(|it| is_due && it.version() != seen) else {
+        let Some(roas_and_costs) = roas_and_costs.filter(|it| is_due && it.version() != seen)
+        else {
             continue;
         };
-        (seen, is_removed) = (facts.version(), false);
+        (seen, is_removed) = (roas_and_costs.version(), false);
         let save = move || {
-            let mut bytes = encode(&facts)?;
-            drop(facts);
+            let mut bytes = encode(&roas_and_costs)?;
+            drop(roas_and_costs);
             let (length, sum) = (bytes.len(), Some(xxh3_64(&bytes)));
             bytes.extend((unix_time().as_millis() as u64).to_be_bytes());
             (sum != checksum).then(|| (length, sum, saved::write(&folder, FILE, bytes)))
@@ -119,13 +125,13 @@ fn bug_1339_saved_costs_fill_the_gaps_of_partial_ones() {
         rows: (rows.iter().map(|it| (address(it.0).into(), vec![it.1]))).collect(),
         extent: Extent::Whole,
     };
-    let (roots, mut facts) = (vec![(own, vec![address(1)])], Facts::default());
-    facts.set_costs(table(&[(2, 20), (3, 30)]));
-    let bytes = encode(&facts).unwrap();
+    let (roots, mut roas_and_costs) = (vec![(own, vec![address(1)])], RoasAndCosts::default());
+    roas_and_costs.set_costs(table(&[(2, 20), (3, 30)]));
+    let bytes = encode(&roas_and_costs).unwrap();
     assert!(decode(&bytes, &vec![(own, vec![address(2)])]).is_none());
     let mut restored = decode(&bytes, &roots);
-    facts.set_costs(restored.clone().unwrap());
-    assert!(encode(&facts).is_none());
+    roas_and_costs.set_costs(restored.clone().unwrap());
+    assert!(encode(&roas_and_costs).is_none());
     let filled = fill_gaps(table(&[(2, 21), (4, 40)]), restored.as_mut());
     assert_eq!(filled.rows, table(&[(2, 21), (3, 30), (4, 40)]).rows);
     // Bug 1500.

@@ -291,7 +291,7 @@ fn a_takeover_wakes_a_peer_that_has_backed_off() {
 }
 
 #[test]
-fn a_nudge_wakes_a_peer_whose_door_was_away() {
+fn a_nudge_wakes_a_peer_whose_vip_was_away() {
     in_private_network(|| {
         let mut speaker = Speaker::new(Plan::default());
         let peer = spawn_peer(V4, Plan::default(), 100 * MB);
@@ -302,7 +302,7 @@ fn a_nudge_wakes_a_peer_whose_door_was_away() {
                 .sum::<u64>()
         };
         speaker.run_until(|sessions| received(sessions) > MB);
-        speaker.lose_door(ms(2_000));
+        speaker.lose_vip(ms(2_000));
         let goal = received(&speaker.sessions) + 2 * MB;
         assert!(speaker.run_until(|sessions| received(sessions) > goal) < ms(700));
         finish(&mut speaker, peer);
@@ -383,7 +383,7 @@ fn a_sack_prompt_has_the_peer_resend_before_its_timer_fires() {
             speaker.run_for(ms(5));
             speaker.plan.is_deaf = false;
             speaker.sessions[0].connection.wake_with_sack(is_prompted);
-            speaker.lose_door(ms(30));
+            speaker.lose_vip(ms(30));
             let goal = input(&speaker.sessions).map(|it| it + 2 * plan.window_bytes);
             let delay = speaker.run_until(|it| input(it) > goal);
             finish(&mut speaker, peer);

@@ -139,7 +139,7 @@ impl Speaker {
             gateways,
             on_link,
         });
-        port.hold_doors(addresses, Instant::now());
+        port.hold_vips(addresses, Instant::now());
         let socket = system::packet_socket();
         Self {
             plan,
@@ -169,8 +169,8 @@ impl Speaker {
         while (&self.socket).read(&mut [0; 64]).is_ok() {}
     }
 
-    /// Hears nothing for `outage`, as when the door's holder dies, and then nudges every session.
-    pub(crate) fn lose_door(&mut self, outage: Duration) {
+    /// Hears nothing for `outage`, as when the VIP's holder dies, and then nudges every session.
+    pub(crate) fn lose_vip(&mut self, outage: Duration) {
         self.miss_everything(outage);
         for session in &mut self.sessions {
             session.connection.nudge(Instant::now());

@@ -189,9 +189,9 @@ mod tests {
         bytes
     }
 
-    /// No kernel checks a checksum that has yet to be finished, but a real card would send it.
+    /// No kernel checks a checksum that has yet to be finished, but a real NIC would send it.
     #[test]
-    fn a_part_is_the_packet_that_a_card_would_have_cut() {
+    fn a_part_is_the_packet_that_a_nic_would_have_cut() {
         let payload = Vec::from_iter((0..250).map(|n| n as u8));
         for (is_ipv4, cut, tcp) in [(true, CUT_TCP_V4, IP + 20), (false, CUT_TCP_V6, IP + 40)] {
             let header = [

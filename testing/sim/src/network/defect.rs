@@ -17,12 +17,12 @@ pub(crate) enum Scope {
     With(Mac),
     /// This peer's.
     Flow(IpAddr),
-    /// The same, also on their way from the router to a door.
-    FlowToDoor(IpAddr),
+    /// The same, also on their way from the router to a VIP.
+    FlowToVip(IpAddr),
     /// Every peer's, as under a wrong ACL. Probes pass.
     #[cfg(test)]
     Peers,
-    /// All of IPv6, and this peer's on their way to a door.
+    /// All of IPv6, and this peer's on their way to a VIP.
     #[cfg(test)]
     Ipv6And(IpAddr),
 }
@@ -64,7 +64,7 @@ impl Defect {
             Scope::Ipv4 => ends.is_some_and(|[from, _]| from.is_ipv4()),
             Scope::Ipv6 => ends.is_some_and(|[from, _]| from.is_ipv6()),
             Scope::With(mac) => macs.contains(&mac),
-            Scope::FlowToDoor(peer) => ends.is_some_and(|it| it.contains(&peer)),
+            Scope::FlowToVip(peer) => ends.is_some_and(|it| it.contains(&peer)),
             #[cfg(test)]
             Scope::Peers => matches!(frame::parse(frame), Some(frame::Contents::Tcp(_))),
             #[cfg(test)]

@@ -86,7 +86,7 @@ impl Packet {
         frame.into()
     }
 
-    /// The segments that a card would cut this into.
+    /// The segments that a NIC would cut this into.
     pub(crate) fn cut(mut self, size: usize) -> Vec<Packet> {
         let mut parts = Vec::new();
         while self.payload.len() > size {
@@ -235,7 +235,7 @@ pub(crate) fn addresses(frame: &[u8]) -> Option<[IpAddr; 2]> {
     )
 }
 
-/// The size of the largest packet that a card would cut the frame into.
+/// The size of the largest packet that a NIC would cut the frame into.
 pub(crate) fn packet_bytes(frame: &[u8]) -> usize {
     let field = |at: usize| usize::from(u16::from_ne_bytes([frame[at], frame[at + 1]]));
     let ethernet_bytes = match frame[1] {

@@ -1,4 +1,4 @@
-//! The router between the segment and the peers. It spreads peers over the doors, goes by what it
+//! The router between the segment and the peers. It spreads peers over the VIPs, goes by what it
 //! heard of them last, and in bad weather loses, delays and reorders packets.
 
 use std::{
@@ -26,7 +26,7 @@ pub(crate) const ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 254);
 const MAX_LOSSES: usize = 3;
 const LOSS_PERIOD: Duration = seconds(5);
 
-/// The way between the router and the peers.
+/// The path between the router and the peers.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Weather {
     pub(crate) loss_percent: usize,
@@ -37,7 +37,7 @@ pub(crate) struct Weather {
 
 pub(crate) struct Router {
     /// By peer.
-    doors: Vec<IpAddr>,
+    vips: Vec<IpAddr>,
     neighbours: BTreeMap<IpAddr, Mac>,
     pub(crate) weather: Weather,
     losses: BTreeMap<usize, Vec<Time>>,
@@ -47,10 +47,10 @@ pub(crate) struct Router {
 
 impl Router {
     pub(crate) fn new(plan: &Plan) -> Self {
-        let doors = plan.doors.iter().cycle().zip(&plan.peers);
+        let vips = plan.vips.iter().cycle().zip(&plan.peers);
         Self {
-            doors: doors
-                .map(|(&door, peer)| in_family(door, peer.family()))
+            vips: vips
+                .map(|(&vip, peer)| in_family(vip, peer.family()))
                 .collect(),
             neighbours: BTreeMap::new(),
             weather: Weather::default(),
@@ -72,15 +72,15 @@ impl Router {
     }
 
     /// Who gets this peer's packets first.
-    pub(crate) fn door_holder(&self, peer: usize) -> Option<Mac> {
-        self.neighbours.get(&self.doors[peer]).copied()
+    pub(crate) fn vip_holder(&self, peer: usize) -> Option<Mac> {
+        self.neighbours.get(&self.vips[peer]).copied()
     }
 
-    /// A node's packet for a door on its way back, or else the question where that door is.
-    pub(crate) fn send_back(&self, frame: &[u8], door: IpAddr) -> Bytes {
-        match self.neighbours.get(&door) {
+    /// A node's packet for a VIP on its way back, or else the question where that VIP is.
+    pub(crate) fn send_back(&self, frame: &[u8], vip: IpAddr) -> Bytes {
+        match self.neighbours.get(&vip) {
             Some(&holder) => readdressed(frame, MAC, holder),
-            None => Discovery::new(true, self_towards(door), door).to_frame(None),
+            None => Discovery::new(true, self_towards(vip), vip).to_frame(None),
         }
     }
 
@@ -99,12 +99,12 @@ impl Router {
         (heard.request && heard.target == own).then(|| reply.to_frame(Some(mac)))
     }
 
-    /// The frame that carries a peer's packet, or else the question where its door is.
+    /// The frame that carries a peer's packet, or else the question where its VIP is.
     pub(crate) fn forward(&self, peer: usize, frame: impl FnOnce(Mac) -> Bytes) -> Bytes {
-        let door = self.doors[peer];
-        match self.door_holder(peer) {
+        let vip = self.vips[peer];
+        match self.vip_holder(peer) {
             Some(holder) => frame(holder),
-            None => Discovery::new(true, self_towards(door), door).to_frame(None),
+            None => Discovery::new(true, self_towards(vip), vip).to_frame(None),
         }
     }
 

@@ -29,7 +29,7 @@ const CALM: Duration = seconds(3);
 impl World {
     /// The nodes to which the routers send peers' packets.
     fn ingress(&self) -> Vec<Mac> {
-        let holders = (0..self.peers.len()).filter_map(|peer| self.router.door_holder(peer));
+        let holders = (0..self.peers.len()).filter_map(|peer| self.router.vip_holder(peer));
         let routes = self.fabric.routes(self.now);
         (holders.chain(routes.map(|node| self.machines[node].mac))).collect()
     }

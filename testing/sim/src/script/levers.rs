@@ -202,9 +202,7 @@ impl Script {
             0 | 1 => leader.and_then(|id| world.node_of(id)),
             2 => slot.and_then(|slot| world.node_of(slot.owner)),
             3 => slot.and_then(|slot| world.node_of(slot.standbys.first()?.node)),
-            4 => {
-                (world.machines.iter()).position(|m| Some(m.mac) == world.router.door_holder(peer))
-            }
+            4 => (world.machines.iter()).position(|m| Some(m.mac) == world.router.vip_holder(peer)),
             _ => actor,
         };
         chosen

@@ -22,11 +22,11 @@ const FIRST_COMMUNITY: u32 = 40_000;
 const LONGEST_SILENCE: Duration = seconds(3);
 
 impl World {
-    /// Gives every node a card of this speed, or one that takes no time.
-    pub(crate) fn cap_cards(&mut self, mbit_s: Option<u64>, serve_peers: bool) {
+    /// Gives every node a NIC of this speed, or one that takes no time.
+    pub(crate) fn cap_nics(&mut self, mbit_s: Option<u64>, serve_peers: bool) {
         info!("* cards carry {mbit_s:?} Mbit/s, also for peers: {serve_peers}");
-        for card in &mut self.links.cards {
-            (card.mbit_s, card.serves_peers) = (mbit_s, serve_peers);
+        for nic in &mut self.links.nics {
+            (nic.mbit_s, nic.serves_peers) = (mbit_s, serve_peers);
         }
     }
 
@@ -65,7 +65,7 @@ impl Script {
     /// One source floods narrow links and slow processors. Sometimes a node dies in the midst of it.
     pub(super) fn overload(&mut self) -> Verdict {
         let (mbit_s, serve_peers) = (self.dice.pick(&[30, 100, 1000]), self.dice.percent(50));
-        self.world.cap_cards(Some(mbit_s), serve_peers);
+        self.world.cap_nics(Some(mbit_s), serve_peers);
         self.world.links.distance = millis(self.dice.pick(&[0, 0, 10]));
         for machine in &mut self.world.machines {
             machine.time_for_a_byte = Duration::from_nanos(self.dice.pick(&[2, 10, 30]));
@@ -87,7 +87,7 @@ impl Script {
         }
         self.world.workload.stop();
         self.converge()?;
-        self.world.cap_cards(None, false);
+        self.world.cap_nics(None, false);
         self.world.links.distance = Duration::ZERO;
         Ok(())
     }

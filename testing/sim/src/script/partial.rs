@@ -45,20 +45,20 @@ impl Script {
         if !self.world.plan.routed && self.dice.percent(30) {
             let peer = self.dice.within(0..self.world.peers.len());
             if !self.has_bfd(peer) {
-                self.lose_flow_before_its_door(peer)?;
+                self.lose_flow_before_its_vip(peer)?;
             }
         }
         Ok(())
     }
 
     /// Nobody reconnects meanwhile: of a peer that has no session, the cluster cannot know.
-    pub(super) fn lose_flow_before_its_door(&mut self, peer: usize) -> Verdict {
-        let (world, holder) = (&self.world, self.world.router.door_holder(peer));
+    pub(super) fn lose_flow_before_its_vip(&mut self, peer: usize) -> Verdict {
+        let (world, holder) = (&self.world, self.world.router.vip_holder(peer));
         let defect = Defect {
             nodes: Vec::from_iter(world.machines.iter().position(|it| Some(it.mac) == holder)),
             outward: false,
             inward: true,
-            scope: Scope::FlowToDoor(world.peers[peer].profile.end()),
+            scope: Scope::FlowToVip(world.peers[peer].profile.end()),
             over: 0,
             percent: 100,
         };
@@ -164,7 +164,7 @@ impl Script {
     }
 
     /// Loses all that some nodes send to some others, or only their large packets.
-    pub(super) fn break_ways(&mut self, from: &[usize], to: &[usize], only_large: bool) {
+    pub(super) fn break_data_paths(&mut self, from: &[usize], to: &[usize], only_large: bool) {
         info!("* packets from {from:?} to {to:?} are lost; only large ones: {only_large}");
         for (&from, &to) in from.iter().flat_map(|a| to.iter().map(move |b| (a, b))) {
             match only_large {
@@ -184,7 +184,7 @@ impl Script {
         let only_large = self.dice.percent(70);
         for (is_broken, from, to) in [(outward, &zone, &others), (inward, &others, &zone)] {
             if is_broken {
-                self.break_ways(from, to, only_large);
+                self.break_data_paths(from, to, only_large);
             }
         }
         self.flap_past_the_hold_time()?;

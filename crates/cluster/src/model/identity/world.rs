@@ -9,14 +9,14 @@ use std::sync::{Arc, LazyLock};
 
 use ids::{ClusterId, Incarnation, LogIndex, NodeId};
 
+use crate::bootstrapping::{Answer, OnDisk};
 use crate::change::{Change, Ticket};
-use crate::founding::{Answer, OnDisk};
 use crate::membership::bootstrap;
 use crate::raft::state::{Command, Findings, Newcomer, Outcome, State, Submission};
 use crate::settings::{NodeSettings, Settings};
 use crate::storage::record::{DiskFile, Record};
 
-pub(super) const RIVAL: &str = "a second cluster forms";
+pub(super) const SPLIT_BRAIN: &str = "a second cluster forms";
 pub(super) const LOST: &str = "a confirmed change is lost";
 pub(super) const DOWN: &str = "the cluster stays down with one bad disk at most";
 
@@ -56,7 +56,7 @@ fn settings(nodes: Set, changes: u64) -> Settings {
         text: String::new(),
         history: String::new(),
         nodes: each(nodes).map(node).collect(),
-        doors: 0,
+        vips: 0,
         timing: Default::default(),
         import_fingerprint: changes,
     }
@@ -180,7 +180,7 @@ impl World {
         Some(Record {
             stamp: newest
                 .stamp
-                .inherited(records.map(|it| it.stamp.founded).max()?),
+                .inherited(records.map(|it| it.stamp.bootstrapped).max()?),
             ..newest.clone()
         })
     }
@@ -397,14 +397,14 @@ impl World {
     pub(super) fn broken_promises(&self) -> BTreeSet<&'static str> {
         let mut broken = BTreeSet::new();
         for (set, record) in subsets(self.all).filter_map(|it| Some((it, self.bootstrap(it)?))) {
-            let founders = set & set_of(record.voters.all().map(|it| it.0));
+            let bootstrap_nodes = set & set_of(record.voters.all().map(|it| it.0));
             let serves = |it: Generation| {
                 self.newest()
                     .voters
-                    .beyond_half(among(it.members & !founders))
+                    .beyond_half(among(it.members & !bootstrap_nodes))
                     >= 0
             };
-            broken.extend(self.live.is_some_and(serves).then_some(RIVAL));
+            broken.extend(self.live.is_some_and(serves).then_some(SPLIT_BRAIN));
             broken.extend((self.confirmed & !changes(&record) != 0).then_some(LOST));
         }
         if let Some(last) = self.last_saved.map(|it| &self.records[it]) {

@@ -63,7 +63,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// An empty log, or that of a founder who holds the generation's first state.
+    /// An empty log, or that of a bootstrap node who holds the generation's first state.
     pub(crate) fn new(me: Incarnation, genesis: Option<&State>) -> Log {
         let mut store = Store::default();
         if let Some(state) = genesis {

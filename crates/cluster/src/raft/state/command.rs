@@ -198,12 +198,12 @@ pub(crate) enum Move {
         step: Step,
         node: NodeId,
     },
-    Door {
-        door: usize,
+    Vip {
+        vip: usize,
         to: NodeId,
     },
     /// The other moves then take the slot there.
-    Home {
+    PreferredNode {
         slot: SlotId,
         to: NodeId,
     },

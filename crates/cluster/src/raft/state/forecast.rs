@@ -33,7 +33,7 @@ pub(super) enum Stage {
 pub(super) struct Forecast {
     /// By respect: the best grade of any node that may be given work.
     best: [Grade; 3],
-    /// Likewise, for each place at which packets enter: every door, or the racks together.
+    /// Likewise, for each place at which packets enter: every VIP, or the racks together.
     entrances: Vec<[Grade; 3]>,
     /// Likewise, of the copies of each slot. Any of them can send for its sessions.
     senders: Vec<[Grade; 3]>,
@@ -44,11 +44,11 @@ pub(super) struct Forecast {
 }
 
 impl State {
-    /// Whether every node would have room for what it holds, were these slots given these homes.
-    pub(crate) fn has_room_for(&self, homes: &[(SlotId, NodeId)]) -> bool {
+    /// Whether every node would have room for what it holds, were these slots given these preferred nodes.
+    pub(crate) fn has_room_for(&self, preferred_nodes: &[(SlotId, NodeId)]) -> bool {
         let mut after = Map::clone(&self.map);
-        for &(slot, to) in homes {
-            Arc::make_mut(&mut after.homes).slots[usize::from(slot.0)] = to;
+        for &(slot, to) in preferred_nodes {
+            Arc::make_mut(&mut after.preferred_nodes).slots[usize::from(slot.0)] = to;
         }
         let [before, forecast] =
             [&*self.map, &after].map(|it| Forecast::of(it, &self.reports, |_| false));
@@ -77,14 +77,14 @@ impl Forecast {
                 [0, 1, 2].map(|at| best[at].max(it[at]))
             })
         };
-        let doors = Vec::from_iter(map.doors.iter().map(|&holder| vec![holder]));
-        let doors = layout.assign(Work::Doors, &doors, Balance::Even);
-        let entrances = match doors.is_empty() {
+        let vips = Vec::from_iter(map.vips.iter().map(|&holder| vec![holder]));
+        let vips = layout.assign(Work::Vips, &vips, Balance::Even);
+        let entrances = match vips.is_empty() {
             true => vec![best(
                 &mut map.in_service().filter(|&it| map.attracts_traffic(it)),
             )],
-            // A door that is tried where it once failed moves on by itself.
-            false => Vec::from_iter(doors.iter().map(|&it| {
+            // A VIP that is tried where it once failed moves on by itself.
+            false => Vec::from_iter(vips.iter().map(|&it| {
                 let [ipv4, ipv6] = reports.grades(it).map(|it| it.found);
                 [ipv4, ipv6, Grade::SendsAndReceives]
             })),
@@ -295,12 +295,12 @@ fn move_shards(map: &mut Map) -> Option<()> {
 
 fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {
     let [ipv4, ipv6] = reports.grades(node).map(|it| it.trusted);
-    let is_on_trial = (map.nodes.get(&node)).is_some_and(|it| it.fault == Some(Fault::Unheard));
+    let is_in_failover = (map.nodes.get(&node)).is_some_and(|it| it.fault == Some(Fault::Unheard));
     let by_role = match map.role(node) {
         // A dead peer is enough for a trial, and the node comes back once it is needed. One that helps lowers `trusted`.
-        Role::NoDoors if is_on_trial => Grade::SendsAndReceives,
+        Role::NoVips if is_in_failover => Grade::SendsAndReceives,
         Role::Full => Grade::SendsAndReceives,
-        Role::NoDoors => Grade::Sends,
+        Role::NoVips => Grade::Sends,
         Role::NoSessions | Role::Suspended | Role::OutOfService => Grade::Nothing,
     };
     [ipv4, ipv6, by_role]

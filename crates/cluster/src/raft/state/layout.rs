@@ -1,8 +1,8 @@
 //! Where everything should be.
 //!
 //! The configured nodes stand in a ring that alternates zones. Each slot and shard has a
-//! [*home*](super::homes) among them, and doors go round the ring by their numbers. Work is at home
-//! whenever its home may do it, so a node's loss and return moves only that node's share.
+//! [*preferred node*](super::preferred_nodes) among them, and VIPs go round the ring by their numbers. Work is on its preferred node
+//! whenever its preferred node may do it, so a node's loss and return moves only that node's share.
 //!
 //! All slots of one owner have the same standbys, the next two in the ring: a chunk of exported
 //! routes then crosses two links and not fifteen, and a death stalls two other owners, not all.
@@ -16,14 +16,14 @@ use ids::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::faults::Role;
-use crate::map::{Homes, Map, Shard};
+use crate::map::{Map, PreferredNodes, Shard};
 use crate::settings::Settings;
 
 const STANDBYS: usize = 2;
 /// The copies of each slot, where there are nodes enough.
 pub(crate) const COPIES: usize = 1 + STANDBYS;
 
-/// What to do with work whose home node cannot take it.
+/// What to do with work whose preferred node cannot take it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Balance {
     /// Leave them on an active node that holds them, however much it has.
@@ -35,21 +35,21 @@ pub(crate) enum Balance {
 /// The kinds of work that have one owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Work {
-    Doors,
+    Vips,
     Slots,
     Shards,
 }
 
 pub(crate) struct Layout {
     ring: Vec<NodeId>,
-    homes: Arc<Homes>,
+    preferred_nodes: Arc<PreferredNodes>,
     /// The nodes that may be given things, and the standbys for each one's slots.
     active: BTreeMap<NodeId, Vec<NodeId>>,
     roles: BTreeMap<NodeId, Role>,
     /// The same number for the active nodes of one zone.
     zones: BTreeMap<NodeId, Option<usize>>,
     best_role: Role,
-    doors_stay: bool,
+    vips_stay: bool,
 }
 
 impl Layout {
@@ -72,7 +72,7 @@ impl Layout {
         let roles = active.iter().map(|&(node, _)| (node, map.role(node)));
         let layout = Layout {
             ring: ring.iter().map(|&(node, _)| node).collect(),
-            homes: map.homes.clone(),
+            preferred_nodes: map.preferred_nodes.clone(),
             active: standbys.collect(),
             best_role: roles.clone().map(|(_, role)| role).min()?,
             roles: roles.collect(),
@@ -80,7 +80,7 @@ impl Layout {
                 .iter()
                 .map(|&(node, _)| (node, map.settings.zone(node))))
             .collect(),
-            doors_stay: map.doors_stay,
+            vips_stay: map.vips_stay,
         };
         (!layout.ring.is_empty()).then_some(layout)
     }
@@ -92,8 +92,8 @@ impl Layout {
     /// Work for which no active node is fit goes to the least unfit.
     pub(crate) fn may_do(&self, work: Work, node: NodeId) -> bool {
         let enough = match work {
-            Work::Doors => Role::Full,
-            Work::Slots => Role::NoDoors,
+            Work::Vips => Role::Full,
+            Work::Slots => Role::NoVips,
             Work::Shards => Role::NoSessions,
         };
         (self.roles.get(&node)).is_some_and(|&role| role <= enough.max(self.best_role))
@@ -115,7 +115,7 @@ impl Layout {
         self.assign(Work::Shards, &shard_holders(map), balance)
     }
 
-    /// One in another zone, if there is any. Away from home, rendezvous hashing keeps the choice as nodes come and go.
+    /// One in another zone, if there is any. Elsewhere, rendezvous hashing keeps the choice as nodes come and go.
     pub(crate) fn shard_standby(&self, shard: usize, owner: NodeId) -> Option<NodeId> {
         let others = self.active.keys().copied().filter(|&it| it != owner);
         others
@@ -124,7 +124,7 @@ impl Layout {
                 let is_apart = self.zones.get(node) != self.zones.get(&owner);
                 (
                     is_apart,
-                    self.homes.standbys.get(shard) == Some(node),
+                    self.preferred_nodes.standbys.get(shard) == Some(node),
                     xxh3_64_with_seed(&node.0.to_le_bytes(), shard as u64),
                 )
             })
@@ -137,14 +137,14 @@ impl Layout {
         holders: &[Vec<NodeId>],
         balance: Balance,
     ) -> Vec<NodeId> {
-        let homes = match work {
-            Work::Doors => &self.ring,
-            Work::Slots => &self.homes.slots,
-            Work::Shards => &self.homes.shards,
+        let preferred_nodes = match work {
+            Work::Vips => &self.ring,
+            Work::Slots => &self.preferred_nodes.slots,
+            Work::Shards => &self.preferred_nodes.shards,
         };
         let active = self.active.keys().copied();
         let everybody: Vec<NodeId> = active.filter(|&node| self.may_do(work, node)).collect();
-        let stays = matches!(work, Work::Doors) && self.doors_stay;
+        let stays = matches!(work, Work::Vips) && self.vips_stay;
         let share = match balance {
             Balance::Lazy => usize::MAX,
             // Between two nodes a failover ends at once, so sharing out would undo it.
@@ -155,12 +155,12 @@ impl Layout {
         };
         let mut load: BTreeMap<NodeId, usize> = everybody.iter().map(|&node| (node, 0)).collect();
         let mut owners: Vec<Option<NodeId>> = vec![None; holders.len()];
-        // The cheapest choice comes first: home, the owner, another holder, anybody.
+        // The cheapest choice comes first: preferred node, the owner, another holder, anybody.
         for choice in usize::from(stays)..4 {
             for (number, owner) in owners.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
                 let (candidates, limit) = match choice {
                     0 => (
-                        std::slice::from_ref(&homes[number % homes.len()]),
+                        std::slice::from_ref(&preferred_nodes[number % preferred_nodes.len()]),
                         usize::MAX,
                     ),
                     1 => (holders[number].get(..1).unwrap_or_default(), share),

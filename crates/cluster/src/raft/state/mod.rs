@@ -4,15 +4,15 @@
 //! kilobytes and the configuration, and a snapshot is simply all of it. The decisions themselves
 //! pass through to the worker and are not kept.
 
+mod cluster_mode;
 mod command;
 mod departures;
 mod draft;
-mod duty;
 mod forecast;
-mod homes;
 mod layout;
 mod peer_check;
 mod placement;
+mod preferred_nodes;
 mod reports;
 mod roster;
 mod shards;
@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::{Refusal, Ticket};
 use crate::faults::{Fault, Role};
-use crate::map::{Content, Homes, Map, Shard, Slot};
+use crate::map::{Content, Map, PreferredNodes, Shard, Slot};
 use crate::releases::Releases;
 use crate::settings::Stamp;
 use crate::storage::record::{Identity, Record};
@@ -119,12 +119,14 @@ impl State {
     pub(crate) fn genesis(
         generation: u64,
         (record, stamp): (&Record, Stamp),
-        founders: &[Newcomer],
+        bootstrap_nodes: &[Newcomer],
         slots: usize,
         shards: usize,
     ) -> State {
         let (nobody, first) = (NodeId(0), FIRST_ENTRY);
-        let owner = founders.first().map_or(nobody, |founder| founder.node);
+        let owner = bootstrap_nodes
+            .first()
+            .map_or(nobody, |bootstrap_node| bootstrap_node.node);
         let slot = Slot {
             born: Birth::at(first),
             owner,
@@ -142,18 +144,18 @@ impl State {
             nodes: BTreeMap::new(),
             slots: vec![slot; slots],
             shards: vec![Shard::new(owner, first); shards],
-            doors: Vec::new(),
-            homes: Arc::new(Homes::first(&record.settings, slots, shards)),
+            vips: Vec::new(),
+            preferred_nodes: Arc::new(PreferredNodes::first(&record.settings, slots, shards)),
             departures: 0,
             suspensions: 0,
             peer_probes: 0,
-            doors_stay: false,
+            vips_stay: false,
             quarantine: Arc::default(),
             settings: record.settings.clone(),
             settings_version: record.version,
             policy_version: 0,
             restart: crate::Restart::begin(0),
-            duty: record.duty.clone(),
+            cluster_mode: record.cluster_mode.clone(),
             last_offer: generation,
             bfd_key: generation,
         };
@@ -184,13 +186,13 @@ impl State {
             waits: BTreeMap::new(),
         };
         state.add_nodes(&mut map);
-        map.doors.fill(owner);
-        for founder in founders {
+        map.vips.fill(owner);
+        for bootstrap_node in bootstrap_nodes {
             let Roster { voters, outgoing } = &mut state.roster;
             for list in [voters, outgoing] {
-                (list.entry(founder.node)).and_modify(|it| *it = founder.incarnation);
+                (list.entry(bootstrap_node.node)).and_modify(|it| *it = bootstrap_node.incarnation);
             }
-            state.seat(&mut map, *founder);
+            state.seat(&mut map, *bootstrap_node);
         }
         for (node, details) in &mut state.details {
             details.drained_by_operator = record.drained.contains(node);
@@ -268,7 +270,7 @@ impl State {
             drained: drained().collect(),
             has_removed: self.has_removed,
             releases: self.releases.clone(),
-            duty: self.map.duty.on_disk(),
+            cluster_mode: self.map.cluster_mode.on_disk(),
             secrets: self.secrets.clone(),
             forced_drains: drained()
                 .filter(|it| self.details[it].drain_is_forced)
@@ -303,7 +305,7 @@ impl State {
     }
 
     /// Whether a process of `node` may be given a vote in the log. Nodes whose disks do not count could
-    /// otherwise stop the log, or carry it on while the voters found another generation.
+    /// otherwise stop the log, or carry it on while the voters bootstrap another generation.
     pub(crate) fn may_vote(&self, node: NodeId) -> bool {
         !self.is_released(node)
             && (self.voters.has_admitted(node) || self.roster.voters.contains_key(&node))
@@ -446,7 +448,7 @@ impl State {
     fn edit<T>(&mut self, index: LogIndex, change: impl FnOnce(&mut State, &mut Map) -> T) -> T {
         let mut map = Map::clone(&self.map);
         let result = change(self, &mut map);
-        duty::end_pause_if_moved(&self.map, &mut map);
+        cluster_mode::end_pause_if_moved(&self.map, &mut map);
         self.review_peer_checks(&map);
         self.mark_draining(&mut map);
         if map != *self.map {
@@ -505,7 +507,7 @@ impl State {
             {
                 self.details.entry(node).or_default().next_proposal = 0;
                 placement::bring_in(map, node, index);
-                if map.doors.is_empty() && map.has_sessions() {
+                if map.vips.is_empty() && map.has_sessions() {
                     Arc::make_mut(&mut self.reports).note_new_routes(node);
                 }
             }

@@ -80,7 +80,7 @@ impl State {
 
     /// Begins, rewinds and ends checks as the new `map` requires.
     pub(super) fn review_peer_checks(&mut self, map: &Map) {
-        let has_peers = map.has_sessions() && map.duty.speaks();
+        let has_peers = map.has_sessions() && map.cluster_mode.speaks();
         // The operator has been told that these can be stopped, and may cut the power of all at once.
         let is_back = |it: &&NodeDetails| it.has_passed_drain() && it.peer_check != PeerCheck::Done;
         let mut recalled = self.details.values().filter(is_back).count();

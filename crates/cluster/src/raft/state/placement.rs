@@ -24,7 +24,7 @@ pub(super) fn note_fault(map: &mut Map, node: NodeId, fault: Fault) {
     if map.role(node) == Role::Full && fault.role() < Role::Suspended {
         map.departures = map.departures.saturating_add(1);
     }
-    map.doors_stay |= fault == Fault::Unheard;
+    map.vips_stay |= fault == Fault::Unheard;
     (map.nodes.entry(node)).and_modify(|it| it.fault = Some(fault));
 }
 
@@ -184,7 +184,7 @@ pub(super) fn forget_copies(map: &mut Map, node: NodeId, index: LogIndex) {
     }
 }
 
-/// Finds a holder in service for each shard and door whose own is `stranded`, or has a role that
+/// Finds a holder in service for each shard and VIP whose own is `stranded`, or has a role that
 /// does not allow it. A shard goes to its standby or its joiner, however many that node has.
 pub(super) fn rehome(map: &mut Map, stranded: impl Fn(&Map, NodeId) -> bool, index: LogIndex) {
     let Some(layout) = Layout::of(map) else {
@@ -207,12 +207,12 @@ pub(super) fn rehome(map: &mut Map, stranded: impl Fn(&Map, NodeId) -> bool, ind
             .collect()
     };
     let owners = place(Work::Shards, shard_holders(map));
-    let doors = place(Work::Doors, map.doors.iter().map(|&it| vec![it]).collect());
+    let vips = place(Work::Vips, map.vips.iter().map(|&it| vec![it]).collect());
     for (shard, to) in map.shards.iter_mut().zip(owners) {
         to.into_iter().for_each(|it| shards::give(shard, it, index));
     }
-    for (door, to) in map.doors.iter_mut().zip(doors) {
-        *door = to.unwrap_or(*door);
+    for (vip, to) in map.vips.iter_mut().zip(vips) {
+        *vip = to.unwrap_or(*vip);
     }
 }
 
@@ -278,17 +278,19 @@ pub(super) fn make_move(map: &mut Map, planned: Move, index: LogIndex) {
                 shards::step(shard, step, node, index);
             }
         }
-        Move::Door { door, to } if map.tenure(to).is_some() => {
-            if let Some(door) = map.doors.get_mut(door) {
-                *door = to;
+        Move::Vip { vip, to } if map.tenure(to).is_some() => {
+            if let Some(vip) = map.vips.get_mut(vip) {
+                *vip = to;
             }
         }
-        Move::Home { slot, to } if !map.is_draining(to) => {
-            if let Some(home) = (Arc::make_mut(&mut map.homes).slots).get_mut(usize::from(slot.0)) {
-                *home = to;
+        Move::PreferredNode { slot, to } if !map.is_draining(to) => {
+            if let Some(preferred_node) =
+                (Arc::make_mut(&mut map.preferred_nodes).slots).get_mut(usize::from(slot.0))
+            {
+                *preferred_node = to;
             }
         }
-        Move::Shard { .. } | Move::Door { .. } | Move::Home { .. } => {}
+        Move::Shard { .. } | Move::Vip { .. } | Move::PreferredNode { .. } => {}
     }
 }
 

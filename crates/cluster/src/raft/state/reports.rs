@@ -29,7 +29,7 @@ pub(crate) enum Grade {
 pub(crate) struct Grades {
     /// What it finds just now.
     pub(crate) found: Grade,
-    /// What the probes through the router last showed. A node that has lost its door, or has
+    /// What the probes through the router last showed. A node that has lost its VIP, or has
     /// restarted, finds nothing wrong only because it sees none.
     probed: Grade,
     /// What it can be counted on for.
@@ -65,7 +65,7 @@ impl Grades {
         self.probed < self.found
     }
 
-    pub(crate) fn after(self, path: PeerPath, evidence: PathEvidence, has_doors: bool) -> Grades {
+    pub(crate) fn after(self, path: PeerPath, evidence: PathEvidence, has_vips: bool) -> Grades {
         let found = match path {
             // Any peer can raise a suspicion. It counts once a failover has helped.
             PeerPath::Unused | PeerPath::Up | PeerPath::Unheard => Grade::SendsAndReceives,
@@ -74,7 +74,7 @@ impl Grades {
         };
         let probed = match evidence.probes_pass {
             Some(true) => Grade::SendsAndReceives,
-            Some(false) if has_doors => Grade::Sends,
+            Some(false) if has_vips => Grade::Sends,
             Some(false) => found,
             None => self.probed,
         };
@@ -93,7 +93,7 @@ impl Grades {
             probed,
             trusted,
             failover_helped: evidence.failover_helped,
-            route_is_new: evidence.route_is_new && !has_doors,
+            route_is_new: evidence.route_is_new && !has_vips,
         }
     }
 }

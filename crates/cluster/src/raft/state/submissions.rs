@@ -12,7 +12,7 @@ use crate::faults::Role;
 use crate::map::{Map, Node, NodeState};
 use crate::settings::Settings;
 
-const MOST_DOORS: usize = 4096;
+const MOST_VIPS: usize = 4096;
 const CANNOT_SHRINK: &str = "a cluster cannot shrink below two nodes in service, because an old disk \
     of the last would be a whole cluster; to replace nodes, add and start the new ones first; to run one \
     alone, stop all and use `stratus cluster recover --without`, which resets the sessions";
@@ -43,7 +43,7 @@ impl State {
             Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) | Change::Release(_) => {
                 is_frozen
             }
-            Change::Duty(_, step) => is_frozen && step.is_saved(),
+            Change::ClusterMode(_, step) => is_frozen && step.is_saved(),
             _ => false,
         }
     }
@@ -95,7 +95,7 @@ impl State {
         }
         let after = Map {
             settings: Arc::new(settings.without_texts()),
-            homes: Arc::new(self.map.homes.under(settings)),
+            preferred_nodes: Arc::new(self.map.preferred_nodes.under(settings)),
             ..map.clone()
         };
         let is_drained = |it| (self.details.get(&it)).is_some_and(|it| it.drained_by_operator);
@@ -131,7 +131,10 @@ impl State {
         let lacks_disks = self.waits_for_disks(&submission.change, findings.is_saved);
         let is_present = |node| findings.present.contains(&node);
         match submission.change {
-            Change::Drain(_) | Change::Undrain(_) | Change::CheckDisks | Change::Duty(..)
+            Change::Drain(_)
+            | Change::Undrain(_)
+            | Change::CheckDisks
+            | Change::ClusterMode(..)
                 if lacks_disks =>
             {
                 return Err(Refusal::CannotSave);
@@ -152,7 +155,9 @@ impl State {
             },
             Change::Undrain(node) => self.set_drained(node, false)?,
             Change::Restart(report) => report.apply(map),
-            Change::Duty(attempt, step) => self.change_duty(map, (attempt, step), index)?,
+            Change::ClusterMode(attempt, step) => {
+                self.change_cluster_mode(map, (attempt, step), index)?
+            }
             Change::Quarantine(more) => Arc::make_mut(&mut map.quarantine).merge(&more),
             Change::Inherit(more, seen) => {
                 Arc::make_mut(&mut map.quarantine).merge(&self.releases.left_of(more, &seen))
@@ -194,7 +199,7 @@ impl State {
                 self.has_removed |= removes;
                 self.secrets.is_due |= removes;
                 self.configure(map, settings, index);
-                // It shares the stamp of the record that it replaces, so founders may find either.
+                // It shares the stamp of the record that it replaces, so bootstrap nodes may find either.
                 if lacks_disks {
                     return Err(Refusal::NotSaved);
                 }
@@ -218,7 +223,7 @@ impl State {
         let (old, new) = (configured(&map.settings), configured(settings));
         let after = Map {
             settings: Arc::new(settings.without_texts()),
-            homes: Arc::new(map.homes.under(settings)),
+            preferred_nodes: Arc::new(map.preferred_nodes.under(settings)),
             ..map.clone()
         };
         let goes = |node| !new.contains(&node) || !is_present(node);
@@ -316,7 +321,7 @@ impl State {
     fn configure(&mut self, map: &mut Map, settings: Settings, index: LogIndex) {
         map.policy_version +=
             u32::from(settings.import_fingerprint != map.settings.import_fingerprint);
-        map.homes = Arc::new(map.homes.under(&settings));
+        map.preferred_nodes = Arc::new(map.preferred_nodes.under(&settings));
         map.settings = Arc::new(settings);
         map.settings_version += 1;
         self.configured_at = index;
@@ -324,8 +329,8 @@ impl State {
         placement::rehome(map, |map, node| map.tenure(node).is_none(), index);
     }
 
-    /// Makes room for the voters, and the nodes and doors of the configuration. A new node has no vote until its
-    /// process has caught up, and a new door is held by nobody.
+    /// Makes room for the voters, and the nodes and VIPs of the configuration. A new node has no vote until its
+    /// process has caught up, and a new VIP is held by nobody.
     pub(super) fn add_nodes(&mut self, map: &mut Map) {
         let configured = map.settings.nodes.iter().map(|it| it.name.as_str());
         for name in configured.chain(self.voters.all().map(|it| it.1)) {
@@ -341,8 +346,7 @@ impl State {
                 fault: None,
             });
         }
-        map.doors
-            .resize(map.settings.doors.min(MOST_DOORS), NodeId(0));
+        map.vips.resize(map.settings.vips.min(MOST_VIPS), NodeId(0));
     }
 }
 

@@ -424,7 +424,7 @@ impl EventLog {
         self.open_sessions().filter_map(|(peer, then)| {
             let now = SlotLife::of(peer, map)?;
             let reason = match now.generation == then.generation {
-                _ if !map.duty.speaks() => "it was handed over",
+                _ if !map.cluster_mode.speaks() => "it was handed over",
                 true => "all its copies were lost",
                 false => "the cluster started afresh",
             };

@@ -1,4 +1,4 @@
-//! Getting all acknowledged BGP-LS announcements of this node's shards into the log, for the writer of the facts.
+//! Getting all acknowledged BGP-LS announcements of this node's shards into the log, for the writer of the ROAs and costs.
 
 use std::collections::BTreeSet;
 

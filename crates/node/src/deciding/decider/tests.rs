@@ -122,7 +122,7 @@ impl Lone {
                         self.send(prefix, self.routes.get(&prefix).copied());
                     }
                     let (view, mesh) = (&self.view, &mut self.mesh);
-                    (self.decider.holdings).handle_read_done(
+                    (self.decider.shard_set).handle_read_done(
                         (slot, shard),
                         view.map.version,
                         view,
@@ -130,7 +130,9 @@ impl Lone {
                     );
                 }
                 Feed::Ask(question) => self.decider.handle_answer(self.view.me, question),
-                Feed::Hold(hold) => self.decider.handle_hold(self.view.me, hold, self.now),
+                Feed::AckPause(pause) => {
+                    self.decider.handle_ack_pause(self.view.me, pause, self.now)
+                }
                 _ => unreachable!("a decider says nothing else"),
             }
         }
@@ -162,9 +164,9 @@ impl Lone {
 
     fn read(&mut self, shard: ShardId) {
         let Decider {
-            holdings, shards, ..
+            shard_set, shards, ..
         } = &mut self.decider;
-        holdings.read(shard, view::all_slots(), shards, &self.view, &mut self.mesh);
+        shard_set.read(shard, view::all_slots(), shards, &self.view, &mut self.mesh);
     }
 
     fn is_deciding(&self, prefix: Prefix) -> bool {
@@ -279,13 +281,13 @@ fn a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off() {
     assert_eq!(questions_despite_cut_offs(Cause::Order, 900), Some(901));
 }
 
-/// A session can take along only input that has been acknowledged, and no more of that comes in a hold.
+/// A session can take along only input that has been acknowledged, and no more of that comes in an ACK pause.
 #[test]
 fn sessions_that_are_cut_off_for_ever_hold_a_withdrawal_up_only_until_all_input_is_held() {
     let all = [Cause::Refusal, Cause::Cost, Cause::Order];
     for case in 0..4 * 81 {
         let causes = [1, 3, 9, 27].map(|digit| all[case / digit % 3]);
-        // So many sessions are cut off in the hold, with input from before it.
+        // So many sessions are cut off in the ACK pause, with input from before it.
         let (late, mut cut_in_hold) = (case / 81, 0);
         let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
         let (mut held, peer) = (Held::default(), IpAddr::from([10, 0, 0, 9]));
@@ -425,11 +427,11 @@ fn a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep() {
 #[test]
 fn new_shards_excuse_the_peers_growth_and_new_import_rules_do_not() {
     let mut lone = Lone::new();
-    assert!(lone.decider.holdings.take_has_read());
+    assert!(lone.decider.shard_set.take_has_read());
     lone.decider.shards.take_announced();
     lone.renew(200);
     lone.settle();
-    assert!(!lone.decider.holdings.take_has_read());
+    assert!(!lone.decider.shard_set.take_has_read());
     assert_eq!(lone.decider.shards.take_announced(), []);
 }
 
@@ -476,9 +478,9 @@ fn bug_243_an_end_that_overtakes_a_background_read_counts_too() {
     (shard.owner, shard.joiner) = (NodeId::of("other"), Some(joiner));
     lone.decider.follow(&lone.view, &[], &mut lone.mesh);
     let Decider {
-        holdings, shards, ..
+        shard_set, shards, ..
     } = &mut lone.decider;
-    holdings.read(
+    shard_set.read(
         ShardId(0),
         view::all_slots(),
         shards,
@@ -517,7 +519,7 @@ fn longest_wait_beside(flaps: bool) -> Duration {
         let sent = lone.now;
         lone.step();
         if !held.includes(source(1).address, lone.now) {
-            // It rests now and then, so that holds do not keep in step with reports.
+            // It rests now and then, so that ACK pauses do not keep in step with reports.
             let first = if flaps && last % 23 < 12 { 0 } else { last };
             (first..=last).for_each(|net| lone.send(prefix(net), Some(1)));
         }

@@ -152,7 +152,7 @@ impl Deferral {
     }
 
     pub(super) fn handle_loss(&mut self, peer: IpAddr, silence: Duration, view: &View) {
-        if view.map.duty.speaks() {
+        if view.map.cluster_mode.speaks() {
             (self.outages).handle_loss(peer, self.known.all.contains(&peer), silence, view);
         }
     }
@@ -233,7 +233,7 @@ impl Deferral {
         // A node that is out of service hears of no peer, and a silent cluster's peers are with another.
         if (!restart.is_running() || restart.is_partial)
             && view.tenure().is_some()
-            && view.map.duty.speaks()
+            && view.map.cluster_mode.speaks()
         {
             (self.known).forget_absent(|it| self.outages.cut_off.contains(&it));
         }

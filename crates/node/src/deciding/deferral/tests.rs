@@ -220,7 +220,7 @@ fn a_returning_client_waits_for_a_source_only_if_both_were_silent_together() {
 #[test]
 fn a_silent_cluster_forgets_no_peer() {
     let mut node = Node::new();
-    Arc::make_mut(&mut node.view.map).duty = cluster::Duty::Released(1);
+    Arc::make_mut(&mut node.view.map).cluster_mode = cluster::ClusterMode::Released(1);
     assert!(!node.is_restarting_after(60));
     assert!(node.deferral.known.all.contains(&PEER));
 }

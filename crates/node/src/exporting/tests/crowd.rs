@@ -5,12 +5,12 @@ use std::net::Ipv4Addr;
 use bgp::{AsPath, Attributes, Prefix};
 use cluster::Epoch;
 use config::{Config, Role};
-use rib::{BatchWriter, DecisionWriter, Holds, Path};
+use rib::{AdjRibOut, BatchWriter, DecisionWriter, Path};
 
 use super::super::*;
 use super::ipv4;
 use crate::bus::{Input, Message};
-use crate::messages::{Holdings, Reading};
+use crate::messages::{PinnedViews, Reading};
 
 /// What one node may have to pin for its sessions, with a tenth to spare.
 const MOST_PINS: usize = 54_000;
@@ -24,8 +24,8 @@ struct Crowd {
     now: Instant,
     index: u64,
     /// None while the peer's want is out.
-    peers: Vec<Option<Holds>>,
-    held: Vec<Holds>,
+    peers: Vec<Option<AdjRibOut>>,
+    held: Vec<AdjRibOut>,
 }
 
 impl Crowd {
@@ -42,8 +42,8 @@ impl Crowd {
             bus,
             now: Instant::now(),
             index: 0,
-            peers: vec![Some(Holds::default()); PEERS],
-            held: vec![Holds::default(); PEERS],
+            peers: vec![Some(AdjRibOut::default()); PEERS],
+            held: vec![AdjRibOut::default(); PEERS],
         };
         crowd.announce(0..ROUTES);
         let view = View::lone(config.unwrap());
@@ -78,25 +78,25 @@ impl Crowd {
         let first = self.index as u32 * changes;
         self.announce((first..first + changes).map(|number| number % ROUTES));
         self.now += Duration::from_secs(1);
-        let pins = self.held.iter().flat_map(Holds::pins);
+        let pins = self.held.iter().flat_map(AdjRibOut::pins);
         let pins = BTreeMap::from_iter(pins.map(|pin| (pin, Reading::Steady)));
-        let holdings = Holdings {
+        let pinned_views = PinnedViews {
             generation: 1,
-            floor: LogIndex(self.index - 1),
+            low_watermark: LogIndex(self.index - 1),
             pins: [(None, pins.into_iter().collect())].into(),
-            ..Holdings::default()
+            ..PinnedViews::default()
         };
-        self.tell(ToExporting::Holdings(0, Box::new(holdings)));
+        self.tell(ToExporting::PinnedViews(0, Box::new(pinned_views)));
         self.stage.tick(&mut self.bus, self.now);
         for number in 0..PEERS {
-            if let Some(holds) = self.peers[number].take() {
+            if let Some(adj_rib_out) = self.peers[number].take() {
                 self.tell(ToExporting::Want(Box::new(Want {
                     slot: SlotId(0),
                     epoch: Epoch(1),
                     session: SessionId(number as u64),
                     peer: Ipv4Addr::from_bits(0xc613_0001 + number as u32).into(),
                     dialect: ipv4(),
-                    holds,
+                    adj_rib_out,
                     number: self.index,
                 })));
             }
@@ -105,12 +105,15 @@ impl Crowd {
         for envelope in self.bus.handovers[0].envelopes.drain(..) {
             if let Message::Sessions(Input::Message(ToSessions::Offer(offer))) = envelope.message {
                 let number = offer.session.0 as usize;
-                self.held[number] = offer.holds.expect("its old values are kept");
+                self.held[number] = offer.adj_rib_out.expect("its old values are kept");
                 self.peers[number] = Some(self.held[number].clone());
             }
         }
-        assert!(!self.held.iter().any(Holds::has_first_table));
-        self.held.iter().map(|holds| holds.pins().count()).sum()
+        assert!(!self.held.iter().any(AdjRibOut::has_first_table));
+        self.held
+            .iter()
+            .map(|adj_rib_out| adj_rib_out.pins().count())
+            .sum()
     }
 
     fn tell(&mut self, message: ToExporting) {

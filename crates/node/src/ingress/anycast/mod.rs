@@ -46,7 +46,7 @@ enum Spread {
 enum Allowed {
     #[default]
     Nothing,
-    /// Its way to the peers is worse than another node's, but perhaps only in one IP version.
+    /// Its path to the peers is worse than another node's, but perhaps only in one IP version.
     Unaffected,
     Everything,
 }
@@ -60,7 +60,7 @@ pub(crate) struct Announcer {
     /// Whether there has been a configuration before, so that new uplinks come from a change.
     is_configured: bool,
     allowed: Allowed,
-    /// In which of IPv4 and IPv6 the way to the peers was broken, when it last was in either.
+    /// In which of IPv4 and IPv6 the path to the peers was broken, when it last was in either.
     affected: [bool; 2],
     /// By IP version: a peer has gone unheard while only the other was affected.
     suspected: [bool; 2],
@@ -81,13 +81,14 @@ pub(crate) struct Announcer {
 impl Announcer {
     pub(crate) fn follow(&mut self, name: &str, map: &Map, config: &Config, now: Instant) {
         // A shadow that has the address of a node that speaks would end that one's uplinks. An upgrade rules that out first.
-        if config.steering.mode != Mode::Routed || map.duty == cluster::Duty::Shadow {
+        if config.steering.mode != Mode::Routed || map.cluster_mode == cluster::ClusterMode::Shadow
+        {
             self.set_uplinks(Vec::new(), now);
         } else if let Some(node) = config.node(name) {
             // A node that was removed from the configuration keeps its uplinks while it drains.
             self.set_uplinks(terms(node, config), now);
         }
-        self.is_configured = map.duty != cluster::Duty::Shadow;
+        self.is_configured = map.cluster_mode != cluster::ClusterMode::Shadow;
         for uplink in &mut self.uplinks {
             uplink.password.clone_from(&config.steering.password);
         }
@@ -101,7 +102,7 @@ impl Announcer {
         if self.allowed != Allowed::Unaffected {
             self.suspected = [false; 2];
         } else if map.nodes[&me].fault == Some(Fault::Unheard) {
-            // A fault that is proven in one IP version ends a trial, but must not bring the other back.
+            // A fault that is proven in one IP version ends a failover, but must not bring the other back.
             self.suspected = [true; 2];
         }
         let before = self.departures.replace(map.departures);
@@ -120,7 +121,7 @@ impl Announcer {
         self.suspected[ip]
     }
 
-    /// Takes in what this node is about to report of its ways to the peers. A way that has recovered
+    /// Takes in what this node is about to report of its paths to the peers. A path that has recovered
     /// stays affected until the map says so, which damps one that keeps failing.
     pub(crate) fn tick(&mut self, paths: PeerPaths, worse_routers: Vec<IpAddr>) {
         for router in worse_routers

@@ -78,8 +78,8 @@ impl PeerBfd {
 
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
         for (roll_call, scope) in self.roll_calls.iter_mut().zip(Scope::all()) {
-            let doors = view.config.doors().into_iter().zip(&view.map.doors);
-            let holders = doors.filter(|(door, _)| door.is_ipv6() == scope.is_ipv6);
+            let vips = view.config.vips().into_iter().zip(&view.map.vips);
+            let holders = vips.filter(|(vip, _)| vip.is_ipv6() == scope.is_ipv6);
             let ingress = match is_routed(view) {
                 // A node with a fault announces on in an IP version that it takes for sound. The others come
                 // twice, so that a change of role counts as a move.
@@ -101,7 +101,7 @@ impl PeerBfd {
     }
 }
 
-/// The nodes that can send this one's test probes, the best first. From another rack they come the way that peers' packets do.
+/// The nodes that can send this one's test probes, the best first. From another rack they come the path that peers' packets do.
 fn senders(view: &View) -> Vec<NodeId> {
     let nodes = &view.map.settings.nodes;
     let zone = |id| {
@@ -126,11 +126,11 @@ fn senders(view: &View) -> Vec<NodeId> {
 
 impl Steering {
     pub(super) fn handle_udp(&mut self, udp: Udp<'_>, bus: &mut Bus, now: Instant) {
-        let Some((door, view)) = &mut self.door else {
+        let Some((vip_port, view)) = &mut self.vip_port else {
             return;
         };
         if udp.port != wire::PROBE_PORT {
-            if let Some(packet) = self.bfd.gate.admit(&udp, view, &door.directory, now) {
+            if let Some(packet) = self.bfd.gate.admit(&udp, view, &vip_port.directory, now) {
                 let owner = view.slot(slot_of(packet.peer)).owner;
                 *self.bfd.sent.entry(owner).or_default() += 1;
                 self.bfd.shutdowns.note(packet, owner, now);
@@ -145,9 +145,9 @@ impl Steering {
             self.run_self_test(Scope::all()[at], bus, now);
         } else if let Some(echo) = self.prober.handle_echo(udp.body, udp.dst, view) {
             match echo {
-                Echo::Requested(reply) if self.lease.holds(now) => door.send_probe(reply),
+                Echo::Requested(reply) if self.lease.holds(now) => vip_port.send_probe(reply),
                 Echo::Requested(_) => {}
-                Echo::Returned(gateway) => door.confirm_gateway(gateway, now),
+                Echo::Returned(gateway) => vip_port.confirm_gateway(gateway, now),
             }
         } else if self.prober.handle_probe(udp.body) {
             self.lease = Default::default();
@@ -161,7 +161,7 @@ impl Steering {
         bus: &mut Bus,
         now: Instant,
     ) {
-        let Some((door, view)) = &mut self.door else {
+        let Some((vip_port, view)) = &mut self.vip_port else {
             return;
         };
         match message {
@@ -184,7 +184,7 @@ impl Steering {
                 bus.tell_slot(slot_of(packet.peer), ToSessions::LateAdminDown(packet, age));
             }
             BfdMessage::ToPeer(it) => {
-                door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
+                vip_port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
             }
             BfdMessage::Ask { scope, number } => {
                 self.repeat_admin_downs(Some(from), bus, now);
@@ -227,7 +227,7 @@ impl Steering {
 
     /// To the owners that are new, and to one that asks. It may only just have begun to serve.
     fn repeat_admin_downs(&mut self, asker: Option<NodeId>, bus: &mut Bus, now: Instant) {
-        let Some((_, view)) = &self.door else {
+        let Some((_, view)) = &self.vip_port else {
             return;
         };
         let due = self
@@ -276,7 +276,7 @@ impl Steering {
         let (is_ipv6, ip, at) = (scope.is_ipv6, usize::from(scope.is_ipv6), scope.index());
         let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
         let mut passed = self.bfd.self_tests[at].poll_passed(is_sure, now);
-        if self.door.as_ref().is_some_and(|it| is_routed(&it.1))
+        if self.vip_port.as_ref().is_some_and(|it| is_routed(&it.1))
             && self.announcer.has_given_way(ip, now)
         {
             passed.extend(self.bfd.self_tests[at].waive());
@@ -295,10 +295,10 @@ impl Steering {
             );
         }
         let test = &mut self.bfd.self_tests[at];
-        let Some((door, view)) = self.door.as_mut().filter(|_| test.is_due(now)) else {
+        let Some((vip_port, view)) = self.vip_port.as_mut().filter(|_| test.is_due(now)) else {
             return;
         };
-        let own = self.prober.doors[ip];
+        let own = self.prober.vips[ip];
         let service =
             (view.config.router.addresses.iter().copied()).find(|it| it.is_ipv6() == is_ipv6);
         let direct = if is_routed(view) { own } else { service };
@@ -307,7 +307,7 @@ impl Steering {
         let (sender, [of_node, of_router]) =
             test.begin(self.prober.mark(), &senders, by_router.is_some(), now);
         if let Some((node, dst)) = sender.zip(direct) {
-            door.relay(node, Relayed::Bfd(BfdMessage::Knock(dst, of_node)));
+            vip_port.relay(node, Relayed::Bfd(BfdMessage::Knock(dst, of_node)));
         }
         if let Some(dst) = by_router {
             self.send_test_probes(None, dst, &of_router);
@@ -315,11 +315,11 @@ impl Steering {
     }
 
     fn send_test_probes(&mut self, to: Option<Mac>, dst: IpAddr, burst: &Burst) {
-        if let Some((door, _)) = &mut self.door {
+        if let Some((vip_port, _)) = &mut self.vip_port {
             for number in 0..u16::from(burst.count) {
                 // Its last bytes choose the source port, and with that one of several equal paths.
                 let body = [&burst.body[..], &number.to_be_bytes()].concat();
-                door.send_probe(Probe {
+                vip_port.send_probe(Probe {
                     to,
                     dst,
                     mtu: 0,

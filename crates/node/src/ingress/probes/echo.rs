@@ -41,18 +41,25 @@ impl Prober {
     /// An echo through a gateway. There is none while no ingress address of its IP version has a known holder.
     pub(crate) fn echo(&mut self, (gateway, mac): (IpAddr, Mac), view: &View) -> Option<Probe> {
         let (ip, number) = (usize::from(gateway.is_ipv6()), self.echoes.last_number + 1);
-        let (dst, key, way) = match self.doors[ip] {
+        let (dst, key, data_path) = match self.vips[ip] {
             Some(own) => (own, self.keeper.key, ECHO_REPLY),
             None if self.fabric.is_some() => return None,
             None => {
                 let others = self.others.values();
-                let holders = Vec::from_iter(others.filter_map(|it| it.doors[ip].zip(it.known)));
-                let &(door, (key, _)) = holders.get(self.ticks % holders.len().max(1))?;
-                (door, key, ECHO_REQUEST)
+                let holders = Vec::from_iter(others.filter_map(|it| it.vips[ip].zip(it.known)));
+                let &(vip, (key, _)) = holders.get(self.ticks % holders.len().max(1))?;
+                (vip, key, ECHO_REQUEST)
             }
         };
         let from = view.me;
-        let body = key.sign(Stamp { from, way, number }, self.tenure?);
+        let body = key.sign(
+            Stamp {
+                from,
+                data_path,
+                number,
+            },
+            self.tenure?,
+        );
         self.echoes.last_number = number;
         self.echoes.pending.push_back(Pending {
             number,
@@ -69,7 +76,7 @@ impl Prober {
     /// Takes a probe for `dst`. None unless it is a genuine echo that has not come before.
     pub(crate) fn handle_echo(&mut self, body: &[u8], dst: IpAddr, view: &View) -> Option<Echo> {
         let stamp = self.keeper.key.verify(body, |id| view.map.tenure(id))?;
-        match stamp.way {
+        match stamp.data_path {
             ECHO_REPLY => {
                 let pending = &mut self.echoes.pending;
                 let at = pending.iter().position(|it| it.number == stamp.number)?;
@@ -81,7 +88,7 @@ impl Prober {
                 sender.last_echo = stamp.number;
                 let reply = Stamp {
                     from: view.me,
-                    way: ECHO_REPLY,
+                    data_path: ECHO_REPLY,
                     number: stamp.number,
                 };
                 Some(Echo::Requested(small_probe(

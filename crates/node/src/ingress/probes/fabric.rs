@@ -1,6 +1,6 @@
 //! Probes under `routed` steering, which cross the spine as peers' packets do.
 //!
-//! A node's door is its own address in its rack. Its four ways to a node in another rack lead, in each
+//! A node's VIP is its own address in its rack. Its four paths to a node in another rack lead, in each
 //! IP version, through its first and its second router. The nodes of a rack fail together, so a rack is
 //! one witness however many it has, and it takes two witnesses to tell whose end is broken.
 
@@ -10,8 +10,8 @@ use std::net::IpAddr;
 use cluster::{NodeId, PeerPath};
 use wire::Mac;
 
-use super::way::State;
-use super::{Other, WAYS, tally};
+use super::data_path::State;
+use super::{DATA_PATHS, Other, tally};
 use crate::view::View;
 
 /// A router through which this node can send.
@@ -24,17 +24,17 @@ pub(crate) struct Router {
 #[derive(Default)]
 pub(super) struct Fabric {
     /// By way.
-    routers: [Option<Router>; WAYS],
+    routers: [Option<Router>; DATA_PATHS],
     /// The nodes in other racks, each with the first node of its rack.
     racks: BTreeMap<NodeId, NodeId>,
     /// By way: what goes through that router does not arrive.
-    is_mute: [bool; WAYS],
+    is_mute: [bool; DATA_PATHS],
     /// By IP version.
     is_deaf: [bool; 2],
 }
 
-/// The two ways of an IP version.
-fn ways_of(ip: usize) -> [usize; 2] {
+/// The two paths of an IP version.
+fn data_paths_of(ip: usize) -> [usize; 2] {
     [ip, 2 + ip]
 }
 
@@ -72,29 +72,29 @@ impl Fabric {
             let mut own = routers
                 .iter()
                 .filter(|it| it.address.is_ipv4() == (ip == 0));
-            for way in ways_of(ip) {
-                self.routers[way] = own.next().copied();
+            for data_path in data_paths_of(ip) {
+                self.routers[data_path] = own.next().copied();
             }
         }
     }
 
     /// The first hop of a way to `node`, if it is probed.
-    pub(super) fn first_hop(&self, node: NodeId, way: usize) -> Option<Mac> {
-        self.routers[way]
+    pub(super) fn first_hop(&self, node: NodeId, data_path: usize) -> Option<Mac> {
+        self.routers[data_path]
             .filter(|_| self.racks.contains_key(&node))?
             .mac
     }
 
     /// Weighs what the probes have shown, in both directions.
     pub(super) fn weigh(&mut self, others: &BTreeMap<NodeId, Other>) {
-        for way in 0..WAYS {
-            let outward = |other: &Other| other.findings.states[way];
-            self.is_mute[way] = self.is_ours(others, outward, self.is_mute[way]);
+        for data_path in 0..DATA_PATHS {
+            let outward = |other: &Other| other.findings.states[data_path];
+            self.is_mute[data_path] = self.is_ours(others, outward, self.is_mute[data_path]);
         }
         for ip in 0..2 {
             // A sender with one working router is heard.
             let inward = |other: &Other| {
-                let states = ways_of(ip).map(|way| other.ways[way].state);
+                let states = data_paths_of(ip).map(|data_path| other.data_paths[data_path].state);
                 let known = states.into_iter().filter(|&it| it != State::Unknown);
                 known.min_by_key(|it| it.is_broken()).unwrap_or_default()
             };
@@ -102,7 +102,7 @@ impl Fabric {
         }
     }
 
-    /// Whether ways are broken to most racks, so that the fault is at this end. One that `was` found
+    /// Whether paths are broken to most racks, so that the fault is at this end. One that `was` found
     /// here stays so when witnesses leave.
     fn is_ours(
         &self,
@@ -126,9 +126,12 @@ impl Fabric {
     }
 
     pub(super) fn path(&self, ip: usize) -> PeerPath {
-        let is_open = |way: usize| self.routers[way].is_some() && !self.is_mute[way];
-        let ways = ways_of(ip);
-        if ways.iter().any(|&way| self.is_mute[way]) && !ways.into_iter().any(is_open) {
+        let is_open =
+            |data_path: usize| self.routers[data_path].is_some() && !self.is_mute[data_path];
+        let data_paths = data_paths_of(ip);
+        if data_paths.iter().any(|&data_path| self.is_mute[data_path])
+            && !data_paths.into_iter().any(is_open)
+        {
             PeerPath::Down
         } else if self.is_deaf[ip] {
             PeerPath::NoIngress
@@ -139,10 +142,11 @@ impl Fabric {
 
     /// The routers that lose our probes, while the other of their IP version does not.
     pub(super) fn worse_routers(&self) -> Vec<IpAddr> {
-        let worse =
-            (0..WAYS).filter(|&way| self.is_mute[way] && self.path(way % 2) != PeerPath::Down);
+        let worse = (0..DATA_PATHS).filter(|&data_path| {
+            self.is_mute[data_path] && self.path(data_path % 2) != PeerPath::Down
+        });
         worse
-            .filter_map(|way| Some(self.routers[way]?.address))
+            .filter_map(|data_path| Some(self.routers[data_path]?.address))
             .collect()
     }
 }

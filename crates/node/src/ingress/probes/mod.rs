@@ -1,13 +1,14 @@
-//! Full-size probes along the ways that peers' packets take (I14).
+//! Full-size probes along the paths that peers' packets take (I14).
 //!
-//! From each node to each other there are four *ways*: in each IP version one straight across the
-//! segment, as a forwarded packet goes, and one through the router to a door that the other holds.
+//! From each node to each other there are four *paths*: in each IP version one straight across the
+//! segment, as a forwarded packet goes, and one through the router to a VIP that the other holds.
 //! A node visits the others in turn. A visit is a probe along each way, and a [`Notice`] of them over
 //! the nodes' own link. So the receiver knows for certain what was lost, and only then does it answer,
-//! with a [`Report`]. While a way is unsettled, both its ends probe with all nodes at every tick,
-//! which shows whose fault it is. Across a routed `fabric` the ways are others, and the rest is the same.
+//! with a [`Report`]. While a path is unsettled, both its ends probe with all nodes at every tick,
+//! which shows whose fault it is. Across a routed `fabric` the paths are others, and the rest is the same.
 //! There a last probe tells a node that its tenure has ended, as its own links may bring it nothing.
 
+mod data_path;
 mod echo;
 mod fabric;
 #[cfg(test)]
@@ -16,7 +17,6 @@ mod stamp;
 #[cfg(test)]
 mod tests;
 mod verdicts;
-mod way;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -29,26 +29,26 @@ use wire::Mac;
 
 use crate::clock::TICK;
 use crate::view::View;
+use data_path::{DataPath, State};
 pub(crate) use echo::Echo;
 use echo::Echoes;
 use fabric::Fabric;
 pub(crate) use fabric::{Router, racks};
 use stamp::{Keeper, Key, Stamp};
-use way::{State, Way};
 
 /// While all is well a node makes one visit in so many ticks, however large the cluster.
 const TICKS_PER_VISIT: usize = 4;
 /// Notices beyond these are dropped, as when a link delivers a backlog.
 const MOST_UNJUDGED: usize = 8;
 
-const WAYS: usize = 4;
-/// In place of a way: the probe's number is a tenure of its receiver that has ended.
-const DISMISSAL: usize = WAYS;
-/// In place of a way: the probe is an `echo` for its receiver to answer, or the answer.
-const ECHO_REQUEST: usize = WAYS + 1;
-const ECHO_REPLY: usize = WAYS + 2;
+const DATA_PATHS: usize = 4;
+/// In place of a path: the probe's number is a tenure of its receiver that has ended.
+const DISMISSAL: usize = DATA_PATHS;
+/// In place of a path: the probe is an `echo` for its receiver to answer, or the answer.
+const ECHO_REQUEST: usize = DATA_PATHS + 1;
+const ECHO_REPLY: usize = DATA_PATHS + 2;
 
-/// The ways' numbers, for IPv4 (0) and IPv6 (1).
+/// The paths' numbers, for IPv4 (0) and IPv6 (1).
 const fn direct(ip: usize) -> usize {
     ip
 }
@@ -56,8 +56,8 @@ const fn routed(ip: usize) -> usize {
     2 + ip
 }
 
-/// In each IP version, the one door of a node that is probed.
-type Doors = [Option<IpAddr>; 2];
+/// In each IP version, the one VIP of a node that is probed.
+type Vips = [Option<IpAddr>; 2];
 
 /// "I have just sent you these probes."
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,11 +69,11 @@ pub(crate) struct Notice {
     mtu: u16,
     number: u64,
     /// For each way that was probed, whether it should work. A router need not send probes back.
-    sent: [Option<bool>; WAYS],
-    /// Which of the receiver's doors they were for.
-    doors: Doors,
+    sent: [Option<bool>; DATA_PATHS],
+    /// Which of the receiver's VIPs they were for.
+    vips: Vips,
     /// The sender's, since under `routed` the map does not have them.
-    own_doors: Doors,
+    own_vips: Vips,
     /// The last that the sender has had, so that a lost one is repeated.
     report: Findings,
 }
@@ -87,7 +87,7 @@ pub(crate) struct Report {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Findings {
-    states: [State; WAYS],
+    states: [State; DATA_PATHS],
     /// In each IP version: the router brings others' probes, and not yours.
     is_alone: [bool; 2],
     /// In each IP version: no node's probes come across the segment.
@@ -126,14 +126,14 @@ struct Other {
     tenure: Tenure,
     /// Its key and MTU, once it has said them.
     known: Option<(Key, u16)>,
-    doors: Doors,
-    /// Of our ways to it.
+    vips: Vips,
+    /// Of our paths to it.
     findings: Findings,
     is_due: bool,
     /// In each IP version, whether its last notice showed that it has a carrier, and its gateway if any.
     is_probing: [bool; 2],
-    /// Its ways to us.
-    ways: [Way; WAYS],
+    /// Its paths to us.
+    data_paths: [DataPath; DATA_PATHS],
     unjudged: VecDeque<(Instant, Notice)>,
     /// The number of its last echo, so that a copy of one draws no answer.
     last_echo: u64,
@@ -145,9 +145,9 @@ pub(crate) struct Prober {
     tenure: Option<Tenure>,
     others: BTreeMap<NodeId, Other>,
     ticks: usize,
-    pub(super) doors: Doors,
-    /// In each IP version, whether the router was last seen to bring a probe to some door. If not, a
-    /// door's next holder is not blamed, so trouble at the router moves a door only once.
+    pub(super) vips: Vips,
+    /// In each IP version, whether the router was last seen to bring a probe to some VIP. If not, a
+    /// VIP's next holder is not blamed, so trouble at the router moves a VIP only once.
     pub(super) router_works: [bool; 2],
     /// Under `routed` steering.
     fabric: Option<Fabric>,
@@ -162,7 +162,7 @@ impl Prober {
             tenure: None,
             others: BTreeMap::new(),
             ticks: 0,
-            doors: [None; 2],
+            vips: [None; 2],
             router_works: [false; 2],
             fabric: None,
             echoes: Echoes::default(),
@@ -185,12 +185,16 @@ impl Prober {
         let gone = (self.others.iter()).filter(|(id, _)| view.map.tenure(**id).is_none());
         let dismissal = |(&id, other): (&NodeId, &Other)| {
             let fabric = self.fabric.as_ref()?;
-            let mut ways = (0..WAYS).filter(|&way| !other.findings.states[way].is_broken());
-            let (to, dst) =
-                ways.find_map(|way| fabric.first_hop(id, way).zip(other.doors[way % 2]))?;
+            let mut data_paths =
+                (0..DATA_PATHS).filter(|&data_path| !other.findings.states[data_path].is_broken());
+            let (to, dst) = data_paths.find_map(|data_path| {
+                fabric
+                    .first_hop(id, data_path)
+                    .zip(other.vips[data_path % 2])
+            })?;
             let stamp = Stamp {
                 from: view.me,
-                way: DISMISSAL,
+                data_path: DISMISSAL,
                 number: other.tenure.0,
             };
             let body = other.known?.0.sign(stamp, self.tenure?);
@@ -218,28 +222,28 @@ impl Prober {
             }
         }
         match view.config.steering.mode {
-            Mode::Link => self.follow_doors(view),
+            Mode::Link => self.follow_vips(view),
             Mode::Routed => self.fabric.get_or_insert_default().follow(view),
         }
     }
 
-    fn follow_doors(&mut self, view: &View) {
+    fn follow_vips(&mut self, view: &View) {
         self.fabric = None;
         for (&id, other) in &mut self.others {
-            for ip in update_doors(&mut other.doors, id, view) {
+            for ip in update_vips(&mut other.vips, id, view) {
                 other.findings.states[routed(ip)] = State::Unknown;
             }
         }
-        for ip in update_doors(&mut self.doors, view.me, view) {
-            (self.others.values_mut()).for_each(|it| it.ways[routed(ip)].forget());
+        for ip in update_vips(&mut self.vips, view.me, view) {
+            (self.others.values_mut()).for_each(|it| it.data_paths[routed(ip)].forget());
         }
     }
 
     /// Takes this node's own addresses in its rack, and its routers. They matter under `routed` alone.
-    pub(crate) fn follow_uplinks(&mut self, own: Doors, routers: &[Router]) {
+    pub(crate) fn follow_uplinks(&mut self, own: Vips, routers: &[Router]) {
         if let Some(fabric) = &mut self.fabric {
             fabric.set_routers(routers);
-            self.doors = own;
+            self.vips = own;
         }
     }
 
@@ -251,12 +255,18 @@ impl Prober {
     /// Returns whether it says that this node's tenure has ended.
     pub(crate) fn handle_probe(&mut self, body: &[u8]) -> bool {
         let tenure_of = |id| Some(self.others.get(&id)?.tenure);
-        if let Some(Stamp { from, way, number }) = self.keeper.key.verify(body, tenure_of) {
-            if way == DISMISSAL && self.tenure.is_some_and(|it| it.0 == number) {
+        if let Some(Stamp {
+            from,
+            data_path,
+            number,
+        }) = self.keeper.key.verify(body, tenure_of)
+        {
+            if data_path == DISMISSAL && self.tenure.is_some_and(|it| it.0 == number) {
                 return true;
             }
-            let way = (self.others.get_mut(&from)).and_then(|it| it.ways.get_mut(way));
-            if way.is_some_and(|it| it.handle_probe(number)) {
+            let data_path =
+                (self.others.get_mut(&from)).and_then(|it| it.data_paths.get_mut(data_path));
+            if data_path.is_some_and(|it| it.handle_probe(number)) {
                 return false;
             }
         }
@@ -271,7 +281,7 @@ impl Prober {
         {
             other.is_due |= other.known.replace((notice.key, notice.mtu)).is_none();
             if self.fabric.is_some() {
-                other.doors = notice.own_doors;
+                other.vips = notice.own_vips;
             }
             other.is_probing = [0, 1].map(|ip| notice.sent[direct(ip)].is_some());
             other.unjudged.push_back((now, notice));
@@ -330,7 +340,12 @@ impl Prober {
                 routed(ip)
             };
             let both = |it: &Other| {
-                [first, routed(ip)].map(|way| [it.findings.states[way], it.ways[way].state])
+                [first, routed(ip)].map(|data_path| {
+                    [
+                        it.findings.states[data_path],
+                        it.data_paths[data_path].state,
+                    ]
+                })
             };
             let is_any = |state| {
                 self.others
@@ -347,18 +362,25 @@ impl Prober {
         let (Some(tenure), other) = (self.tenure, &self.others[&id]) else {
             return;
         };
-        let (from, number, mut sent) = (view.me, self.ticks as u64, [None; WAYS]);
-        for (way, sent) in sent.iter_mut().enumerate() {
+        let (from, number, mut sent) = (view.me, self.ticks as u64, [None; DATA_PATHS]);
+        for (data_path, sent) in sent.iter_mut().enumerate() {
             if let Some((key, mtu)) = other.known
-                && let Some((to, dst)) = self.destination(id, way, reach, view)
+                && let Some((to, dst)) = self.destination(id, data_path, reach, view)
             {
                 let (mtu, body) = (
                     mtu.min(self.mtu),
-                    key.sign(Stamp { from, way, number }, tenure),
+                    key.sign(
+                        Stamp {
+                            from,
+                            data_path,
+                            number,
+                        },
+                        tenure,
+                    ),
                 );
                 sending.probes.push(Probe { to, dst, mtu, body });
                 let is_direct = to.is_some() && self.fabric.is_none();
-                *sent = Some(is_direct || self.router_works[way % 2]);
+                *sent = Some(is_direct || self.router_works[data_path % 2]);
             }
         }
         let notice = Notice {
@@ -367,33 +389,33 @@ impl Prober {
             mtu: self.mtu,
             number,
             sent,
-            doors: other.doors,
-            own_doors: self.doors,
+            vips: other.vips,
+            own_vips: self.vips,
             report: other.findings,
         };
         sending.notices.push((id, notice));
     }
 
-    /// The MAC, unless it is the gateway's, and the IP destination of a probe for `node` along `way`.
+    /// The MAC, unless it is the gateway's, and the IP destination of a probe for `node` along `data_path`.
     fn destination(
         &self,
         node: NodeId,
-        way: usize,
+        data_path: usize,
         reach: [Reach; 2],
         view: &View,
     ) -> Option<(Option<Mac>, IpAddr)> {
-        let ip = way % 2;
-        let door = self.others[&node].doors[ip];
+        let ip = data_path % 2;
+        let vip = self.others[&node].vips[ip];
         match (&self.fabric, reach[ip]) {
             (_, Reach::Nothing) => None,
-            (Some(fabric), _) => Some((Some(fabric.first_hop(node, way)?), door?)),
-            _ if way == direct(ip) => {
+            (Some(fabric), _) => Some((Some(fabric.first_hop(node, data_path)?), vip?)),
+            _ if data_path == direct(ip) => {
                 let mut services = view.config.router.addresses.iter();
                 let service = services.find(|it| it.is_ipv4() == (ip == 0))?;
                 Some((Some(Mac(view.map.nodes.get(&node)?.mac)), *service))
             }
             (_, Reach::Segment) => None,
-            (_, Reach::Router) => Some((None, door?)),
+            (_, Reach::Router) => Some((None, vip?)),
         }
     }
 
@@ -404,18 +426,18 @@ impl Prober {
             .map(|works| works && self.fabric.is_some());
         let mut judged = BTreeMap::new();
         for (&id, other) in &mut self.others {
-            let broken = |other: &Other| other.ways.each_ref().map(|it| it.state.is_broken());
+            let broken = |other: &Other| other.data_paths.each_ref().map(|it| it.state.is_broken());
             let before = broken(other);
             judged.extend(
                 other
-                    .judge(reach, self.doors, expects_all, now)
+                    .judge(reach, self.vips, expects_all, now)
                     .map(|believed| (id, believed)),
             );
             sending.ends_outage |= broken(other) != before;
         }
         let is_unsettled = |id| {
             self.others[id]
-                .ways
+                .data_paths
                 .iter()
                 .any(|it| it.state.is_unsettled())
         };
@@ -426,7 +448,7 @@ impl Prober {
                 continue;
             }
             let findings = self.findings_for(other);
-            let wants_more = asks_all || other.ways.iter().any(Way::wants_more);
+            let wants_more = asks_all || other.data_paths.iter().any(DataPath::wants_more);
             if wants_more || believed != Some(&findings) {
                 sending.reports.push((
                     id,
@@ -440,14 +462,15 @@ impl Prober {
     }
 
     fn findings_for(&self, other: &Other) -> Findings {
-        let states = other.ways.each_ref().map(|it| it.state);
-        let is_alone = [0, 1].map(routed).map(|way| {
-            states[way].is_broken()
-                && (self.others.values()).any(|it| it.ways[way].state == State::Working)
+        let states = other.data_paths.each_ref().map(|it| it.state);
+        let is_alone = [0, 1].map(routed).map(|data_path| {
+            states[data_path].is_broken()
+                && (self.others.values()).any(|it| it.data_paths[data_path].state == State::Working)
         });
         let is_deaf = [0, 1].map(|ip| {
             states[direct(ip)].is_broken()
-                && (self.others.values()).all(|it| it.ways[direct(ip)].state != State::Working)
+                && (self.others.values())
+                    .all(|it| it.data_paths[direct(ip)].state != State::Working)
         });
         Findings {
             states,
@@ -462,11 +485,11 @@ impl Other {
         Other {
             tenure,
             known: None,
-            doors: [None; 2],
+            vips: [None; 2],
             findings: Findings::default(),
             is_due: true,
             is_probing: [false; 2],
-            ways: Default::default(),
+            data_paths: Default::default(),
             unjudged: VecDeque::new(),
             last_echo: 0,
         }
@@ -476,32 +499,32 @@ impl Other {
     fn judge(
         &mut self,
         reach: [Reach; 2],
-        own: Doors,
+        own: Vips,
         expects_all: [bool; 2],
         now: Instant,
     ) -> Option<Findings> {
         let mut believed = None;
         while let Some((_, notice)) = self.unjudged.pop_front_if(|(at, _)| now >= *at + TICK) {
-            for (number, way) in self.ways.iter_mut().enumerate() {
+            for (number, data_path) in self.data_paths.iter_mut().enumerate() {
                 let ip = number % 2;
-                let is_ours = number == direct(ip) || notice.doors[ip] == own[ip];
+                let is_ours = number == direct(ip) || notice.vips[ip] == own[ip];
                 match notice.sent[number].filter(|_| is_ours) {
                     Some(is_expected) => {
-                        way.judge(notice.number, is_expected || expects_all[ip], now)
+                        data_path.judge(notice.number, is_expected || expects_all[ip], now)
                     }
-                    None => way.forget(),
+                    None => data_path.forget(),
                 }
             }
             believed = Some(notice.report);
         }
-        let ways = self.ways.iter_mut().enumerate();
-        let unwatched = ways.filter(|(number, _)| reach[number % 2] == Reach::Nothing);
-        unwatched.for_each(|(_, way)| way.forget());
+        let data_paths = self.data_paths.iter_mut().enumerate();
+        let unwatched = data_paths.filter(|(number, _)| reach[number % 2] == Reach::Nothing);
+        unwatched.for_each(|(_, data_path)| data_path.forget());
         believed
     }
 }
 
-/// How many ways are broken, and how many are known.
+/// How many paths are broken, and how many are known.
 fn tally(states: impl Iterator<Item = State>) -> (usize, usize) {
     let known = states.filter(|&it| it != State::Unknown);
     known.fold((0, 0), |(broken, all), it| {
@@ -509,18 +532,18 @@ fn tally(states: impl Iterator<Item = State>) -> (usize, usize) {
     })
 }
 
-/// Finds the doors of `node` that are to be probed. Returns the IP versions in which that has changed.
-fn update_doors(doors: &mut Doors, node: NodeId, view: &View) -> Vec<usize> {
+/// Finds the VIPs of `node` that are to be probed. Returns the IP versions in which that has changed.
+fn update_vips(vips: &mut Vips, node: NodeId, view: &View) -> Vec<usize> {
     let first = |ip| {
-        let is_of_version = |door: &IpAddr| door.is_ipv4() == (ip == 0);
-        // Beside ECMP next hops, the router does not use a service address as a door.
-        let next_hops = &view.config.steering.doors;
+        let is_of_version = |vip: &IpAddr| vip.is_ipv4() == (ip == 0);
+        // Beside ECMP next hops, the router does not use a service address as a VIP.
+        let next_hops = &view.config.steering.vips;
         let is_used =
-            |door: &IpAddr| next_hops.contains(door) || !next_hops.iter().any(is_of_version);
-        let all = view.config.doors().into_iter().zip(&view.map.doors);
-        let mut held = all.filter_map(|(door, &holder)| (holder == node).then_some(door));
-        held.find(|door| is_of_version(door) && is_used(door))
+            |vip: &IpAddr| next_hops.contains(vip) || !next_hops.iter().any(is_of_version);
+        let all = view.config.vips().into_iter().zip(&view.map.vips);
+        let mut held = all.filter_map(|(vip, &holder)| (holder == node).then_some(vip));
+        held.find(|vip| is_of_version(vip) && is_used(vip))
     };
-    let old = std::mem::replace(doors, [0, 1].map(first));
-    (0..2).filter(|&ip| old[ip] != doors[ip]).collect()
+    let old = std::mem::replace(vips, [0, 1].map(first));
+    (0..2).filter(|&ip| old[ip] != vips[ip]).collect()
 }

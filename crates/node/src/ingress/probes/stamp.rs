@@ -25,7 +25,7 @@ pub(super) struct Key(pub(super) [u8; 16]);
 #[derive(Clone, Copy)]
 pub(super) struct Stamp {
     pub(super) from: NodeId,
-    pub(super) way: usize,
+    pub(super) data_path: usize,
     pub(super) number: u64,
 }
 
@@ -80,7 +80,7 @@ impl Key {
 
     /// Numbers begin anew with each of the sender's tenures, so the signature covers that.
     pub(super) fn sign(self, stamp: Stamp, tenure: Tenure) -> Vec<u8> {
-        let words = [stamp.from.0, stamp.way as u64, stamp.number].map(u64::to_be_bytes);
+        let words = [stamp.from.0, stamp.data_path as u64, stamp.number].map(u64::to_be_bytes);
         let signed = [words.as_flattened(), &tenure.0.to_be_bytes()].concat();
         let signature = SipHasher24::new_with_key(&self.0).hash(&signed);
         let mark = self.mark().to_be_bytes();
@@ -93,10 +93,10 @@ impl Key {
         tenure_of: impl Fn(NodeId) -> Option<Tenure>,
     ) -> Option<Stamp> {
         let words = body.get(size_of::<u32>()..)?.as_chunks().0;
-        let [from, way, number] = words.first_chunk::<WORDS>()?.map(u64::from_be_bytes);
+        let [from, data_path, number] = words.first_chunk::<WORDS>()?.map(u64::from_be_bytes);
         let stamp = Stamp {
             from: NodeId(from),
-            way: way.try_into().ok()?,
+            data_path: data_path.try_into().ok()?,
             number,
         };
         body.starts_with(&self.sign(stamp, tenure_of(stamp.from)?))

@@ -22,7 +22,7 @@ struct Bench {
 }
 
 impl Bench {
-    /// Node 0 holds the only door.
+    /// Node 0 holds the only VIP.
     fn new(count: u64) -> Bench {
         let lone = View::lone(Config::parse(CONFIG).unwrap());
         let (mut map, node) = ((*lone.map).clone(), lone.map.nodes[&lone.me].clone());
@@ -44,13 +44,13 @@ impl Bench {
             now: Instant::now(),
             messages: 0,
         };
-        bench.give_door_to(0);
+        bench.give_vip_to(0);
         bench
     }
 
-    fn give_door_to(&mut self, holder: u64) {
+    fn give_vip_to(&mut self, holder: u64) {
         for (prober, view) in &mut self.nodes {
-            Arc::make_mut(&mut view.map).doors = vec![NodeId(holder)];
+            Arc::make_mut(&mut view.map).vips = vec![NodeId(holder)];
             prober.follow(view);
         }
     }
@@ -61,7 +61,7 @@ impl Bench {
             let from = turn % self.nodes.len();
             self.now += TICK * u32::from(from == 0);
             let (prober, view) = &mut self.nodes[from];
-            let (me, holder) = (view.me, view.map.doors[0].0);
+            let (me, holder) = (view.me, view.map.vips[0].0);
             let sending = prober.tick(view, self.reach[from], self.now);
             self.messages += sending.notices.len() + sending.reports.len();
             for probe in sending.probes {
@@ -128,18 +128,18 @@ fn a_version_without_a_gateway_follows_the_other_across_a_cut() {
 }
 
 #[test]
-fn a_door_goes_round_a_node_that_it_alone_cannot_reach() {
+fn a_vip_goes_round_a_node_that_it_alone_cannot_reach() {
     let mut bench = Bench::new(7);
     bench.run(60, NOTHING);
     bench.run(35, |from, to, _| (from, to) == (0, 3));
     let (prober, view) = &bench.nodes[0];
     assert_eq!(prober.unreachable(view, bench.reach[0]), [NodeId(3)]);
     let (prober, view) = &bench.nodes[3];
-    assert_eq!(prober.broken_ways(view, bench.now).len(), 1);
+    assert_eq!(prober.broken_data_paths(view, bench.now).len(), 1);
 }
 
 #[test]
-fn a_door_goes_round_a_node_that_has_lost_its_gateway_and_kept_its_sessions() {
+fn a_vip_goes_round_a_node_that_has_lost_its_gateway_and_kept_its_sessions() {
     let mut bench = Bench::new(3);
     bench.reach[1] = [Reach::Nothing; 2];
     bench.run(60, NOTHING);
@@ -150,13 +150,13 @@ fn a_door_goes_round_a_node_that_has_lost_its_gateway_and_kept_its_sessions() {
 }
 
 #[test]
-fn a_router_that_sends_no_probe_back_moves_the_door_once_at_most() {
+fn a_router_that_sends_no_probe_back_moves_the_vip_once_at_most() {
     let by_router: Loses = |_, _, is_routed| is_routed;
     assert_eq!(Bench::new(3).run(200, by_router), [Up; 3]);
     let mut bench = Bench::new(3);
     bench.run(60, NOTHING);
     assert_eq!(bench.run(20, by_router), [NoIngress, Up, Up]);
-    bench.give_door_to(1);
+    bench.give_vip_to(1);
     assert_eq!(bench.run(200, by_router), [Up; 3]);
 }
 
@@ -176,7 +176,7 @@ fn only_a_probe_that_is_signed_with_our_key_in_this_tenure_counts() {
     let (key, from) = (Key([1; 16]), NodeId(7));
     let stamp = Stamp {
         from,
-        way: 1,
+        data_path: 1,
         number: 9,
     };
     let body = key.sign(stamp, Tenure(3));
@@ -198,7 +198,7 @@ fn a_flood_of_one_recorded_probe_moves_nothing_and_hides_no_fault() {
     let (from, tenure) = (NodeId(1), bench.nodes[1].1.tenure().unwrap());
     let stamp = Stamp {
         from,
-        way: 0,
+        data_path: 0,
         number: 1,
     };
     let (key, mut marks) = (bench.nodes[0].0.keeper.key, VecDeque::new());
@@ -222,7 +222,7 @@ fn a_recorded_dismissal_means_nothing_in_a_later_tenure() {
     let (prober, view) = &mut bench.nodes[0];
     let stamp = Stamp {
         from: NodeId(1),
-        way: DISMISSAL,
+        data_path: DISMISSAL,
         number: view.tenure().unwrap().0,
     };
     let body = prober.keeper.key.sign(stamp, tenure);

@@ -1,8 +1,8 @@
-//! What a door lets through of the packets that belong to no trusted connection.
+//! What an ingress node lets through of the packets that belong to no trusted connection.
 //!
 //! A peer's address is easily forged, and a range has addresses that nobody uses. So such packets
 //! go on to their owner only at a limited rate, and each kind has its own, since a flood of SYNs
-//! draws a flood of resets. A SYN beyond the limit is not lost: the door answers it with a cookie.
+//! draws a flood of resets. A SYN beyond the limit is not lost: the ingress node answers it with a cookie.
 //! Nor does the real peer compete with a blind flood in its name, since it knows our numbers.
 
 use std::time::{Duration, Instant};

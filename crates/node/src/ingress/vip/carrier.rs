@@ -1,6 +1,6 @@
 //! Peers' packets on the nodes' own links, within each link's [`Credit`] (I10).
 //!
-//! Peers decide how much that is, and it leaves by the card that the heartbeats need. The lane may
+//! Peers decide how much that is, and it leaves by the NIC that the heartbeats need. The lane may
 //! lose messages, so nothing is numbered: a *mark* follows every few packets, and its echo says that
 //! all before it have left the link. What has no credit waits a while, and is then lost, as in a
 //! switch. A peer that has nothing waiting goes first, so ACKs and KEEPALIVEs pass another's flood.
@@ -40,7 +40,7 @@ struct Link {
     marks: VecDeque<(usize, Sent)>,
     /// The other end's last mark, until it is echoed.
     heard: Option<u64>,
-    /// The packets whose peers had none waiting, and the others. `None` stands for all detours.
+    /// The packets whose peers had none waiting, and the others. `None` stands for all relays.
     waiting: [VecDeque<(Instant, Option<IpAddr>, Bytes)>; 2],
     waiting_bytes: usize,
     counts: BTreeMap<Option<IpAddr>, usize>,

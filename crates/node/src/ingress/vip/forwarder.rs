@@ -1,6 +1,6 @@
 //! Forwarding frames to their owners, under `link` steering.
 //!
-//! Most frames that come in at a door are for another node. Forwarding them takes nothing but a
+//! Most frames that come in at a VIP are for another node. Forwarding them takes nothing but a
 //! small table, so a runtime can run a second [`Forwarder`] on another thread, and spare the worker
 //! those frames.
 //!
@@ -156,9 +156,9 @@ impl Default for Forwarder {
 }
 
 impl Forwarder {
-    /// How much of the forwarded frames a runtime may leave waiting in the card. Peers decide how many
+    /// How much of the forwarded frames a runtime may leave waiting in the NIC. Peers decide how many
     /// there are, and heartbeats may wait behind them: at 30 Mbit/s for 35 ms.
-    pub const MOST_BYTES_IN_CARD: usize = 128 << 10;
+    pub const MOST_BYTES_IN_NIC: usize = 128 << 10;
 
     /// Follows a new map. Returns the last frames of the slots that it moves, for
     /// [`Worker::handle_returned_frame`](crate::Worker::handle_returned_frame).

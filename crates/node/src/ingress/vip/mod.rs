@@ -1,8 +1,8 @@
-//! The *door*: this node's end of the link to peers, with the VIPs or ECMP next hops that it answers for.
+//! This node's end of the link to peers, with the VIPs or ECMP next hops that it answers for.
 //! Any node takes in a packet for the service address; only the peer's owner
 //! answers it, and everyone else forwards it.
 //!
-//! The two kinds of steering differ in [`Door::receive`] alone. On a shared link the
+//! The two kinds of steering differ in [`VipPort::receive`] alone. On a shared link the
 //! [`Forwarder`] takes it. Across a routed fabric it travels whole, as a message on the nodes' own links:
 //! those are authenticated, so nobody else can pass off a packet as coming from near by, and they
 //! carry a frame of any size, whatever the fabric's MTU. It also travels so on a shared link, to a node
@@ -33,7 +33,7 @@ use wire::{
 
 use super::probes::Probe;
 use super::relay::Relayed;
-use crate::clock::DETOUR_TIME;
+use crate::clock::RELAY_TIME;
 use crate::directory::{Directory, Flow};
 use crate::rack_peers::{Arrival, RackPeers};
 use crate::replay_buffer::ReplayBuffer;
@@ -49,10 +49,10 @@ use noise::Noise;
 use redials::Redials;
 
 /// A new packet filter costs time for every connection, so after one, new connections wait a tick for each
-/// so many peers. Their packets take the slower way through steering meanwhile.
+/// so many peers. Their packets take the slower path through steering meanwhile.
 const FILTERED_PEERS_PER_TICK: usize = 2_000;
 
-pub(crate) struct Door {
+pub(crate) struct VipPort {
     pub(crate) directory: Directory,
     /// By IP version: a session's segment has come from beyond this subnet since steering last looked.
     pub(super) has_arrivals: [bool; 2],
@@ -72,10 +72,10 @@ pub(crate) struct Door {
     pub(super) carrier: Carrier,
 }
 
-impl Door {
+impl VipPort {
     /// It takes no frame until it has followed a view.
-    pub(crate) fn new(view: &View, now: Instant) -> Door {
-        Door {
+    pub(crate) fn new(view: &View, now: Instant) -> VipPort {
+        VipPort {
             directory: Directory::new(view.config.clone()),
             has_arrivals: [false; 2],
             rack_peers: RackPeers::default(),
@@ -106,12 +106,11 @@ impl Door {
         self.port
             .pin_gateways(|gateway| pinned.get(&gateway).copied().map(Mac));
         self.directory.configure(&view.config);
-        let doors = view.config.doors().into_iter().zip(&view.map.doors);
-        let held = doors.filter(|&(_, &holder)| {
-            holder == view.me && view.tenure().is_some() && view.map.duty.speaks()
+        let vips = view.config.vips().into_iter().zip(&view.map.vips);
+        let held = vips.filter(|&(_, &holder)| {
+            holder == view.me && view.tenure().is_some() && view.map.cluster_mode.speaks()
         });
-        self.port
-            .hold_doors(held.map(|(door, _)| door).collect(), now);
+        self.port.hold_vips(held.map(|(vip, _)| vip).collect(), now);
         let bypass = self.forwarder.forwarding_table.bypass.clone();
         (self.forwarder).follow(
             ForwardingTable::new(interface, &self.port, view, bypass),
@@ -137,7 +136,7 @@ impl Door {
     }
 
     pub(crate) fn handle_stalled(&mut self, peer: IpAddr, now: Instant) {
-        self.stalled.insert(peer, now + DETOUR_TIME);
+        self.stalled.insert(peer, now + RELAY_TIME);
     }
 
     /// Returns the packet if it is for a slot of ours, or from a stranger, to be counted.
@@ -153,7 +152,7 @@ impl Door {
             Via::Node | Via::Replay => self.port.receive_carried(frame, now),
         }?;
         // A shadow may share its interface with the cluster that speaks.
-        view.map.duty.speaks().then_some(())?;
+        view.map.cluster_mode.speaks().then_some(())?;
         let peer = inbound.peer();
         let owner = view.slot(cluster::slot_of(peer)).owner;
         let packet = match &inbound {
@@ -329,7 +328,7 @@ impl Door {
             own_slots: view::all_slots()
                 .filter(|&it| view.slot(it).owner == view.me)
                 .collect(),
-            listings: match view.map.duty.speaks() {
+            listings: match view.map.cluster_mode.speaks() {
                 true => self.directory.listings.clone(),
                 false => Directory::new(view.config.clone()).listings,
             },
@@ -370,7 +369,7 @@ impl Door {
     }
 
     pub(crate) fn poll_frame(&mut self, in_doubt: bool, now: Instant) -> Option<Outgoing> {
-        self.port.doubt_doors(in_doubt);
+        self.port.doubt_vips(in_doubt);
         self.port
             .poll_frame(now)
             .map(Frame::into)

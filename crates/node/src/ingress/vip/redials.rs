@@ -1,4 +1,4 @@
-//! Peers that repeat their SYN. It may have been lost on the way from this door to their owner, by a
+//! Peers that repeat their SYN. It may have been lost on the way from this ingress node to their owner, by a
 //! fault of one flow that no probe meets. So the rest of their handshake is carried, not forwarded.
 
 use std::hash::BuildHasher;
@@ -7,7 +7,7 @@ use std::time::Instant;
 use foldhash::fast::FixedState;
 use tcp::{Flags, Segment};
 
-use crate::clock::DETOUR_TIME;
+use crate::clock::RELAY_TIME;
 
 /// Addresses share these by a hash, so that a flood from many makes no table grow.
 const BUCKETS: usize = 1024;
@@ -25,7 +25,7 @@ impl Redials {
         let hash = FixedState::default().hash_one(segment.src.ip());
         let (last, until) = &mut self.0[hash as usize % BUCKETS];
         if segment.flags.contains(Flags::SYN) && last.replace(segment.seq) == Some(segment.seq) {
-            *until = Some(now + DETOUR_TIME);
+            *until = Some(now + RELAY_TIME);
         }
         Some(now) < *until
     }

@@ -33,7 +33,7 @@ struct Bench {
 }
 
 impl Bench {
-    /// Node `a`, which has the door. It owns all slots, or another node does.
+    /// Node `a`, which has the VIP. It owns all slots, or another node does.
     fn new(is_owner: bool) -> Bench {
         let (now, mut map) = (
             Instant::now(),
@@ -69,8 +69,8 @@ impl Bench {
         bench
     }
 
-    fn door(&mut self) -> &mut Door {
-        self.worker.door()
+    fn vip_port(&mut self) -> &mut VipPort {
+        self.worker.vip_port()
     }
 
     fn send(&mut self, transmit: Transmit) {
@@ -80,22 +80,22 @@ impl Bench {
             .handle_packet(&frames[0].clone().into_vecs()[0], self.now);
     }
 
-    /// Whether another node's door would tell this segment from a flood.
+    /// Whether another node would tell this segment from a flood.
     fn is_recognised(&mut self, transmit: &Transmit) -> bool {
         let (mut frames, now) = (VecDeque::new(), self.now);
         (self.peers).send(transmit.clone(), TTL, None, &mut frames, now);
-        let (frame, door) = (frames[0].clone().into_vecs().remove(0), self.door());
-        let Some(Inbound::Tcp(Packet { segment, .. })) = door.port.receive(&frame, now) else {
+        let (frame, vip_port) = (frames[0].clone().into_vecs().remove(0), self.vip_port());
+        let Some(Inbound::Tcp(Packet { segment, .. })) = vip_port.port.receive(&frame, now) else {
             return false;
         };
         let flow = Flow::new(segment.dst, segment.src);
-        segment.is_syn() || door.directory.trusts(flow) || door.directory.expects(&segment)
+        segment.is_syn() || vip_port.directory.trusts(flow) || vip_port.directory.expects(&segment)
     }
 
-    /// The segment that redeems a cookie under the key that the doors have now.
+    /// The segment that redeems a cookie under the key that the VIPs have now.
     fn cookie(&mut self, from: SocketAddr) -> Transmit {
         let syn = call(from, self.now).poll_transmit(self.now).unwrap();
-        let listing = &self.door().directory.listings[usize::from(slot_of(from.ip()).0)];
+        let listing = &self.vip_port().directory.listings[usize::from(slot_of(from.ip()).0)];
         let key = listing.cookie_key.unwrap();
         let answer = key.answer(&syn.as_segment(&[]), tcp_settings(None, 1500));
         Transmit {
@@ -271,7 +271,7 @@ fn a_late_copy_of_a_segment_does_not_redeem_its_cookie_again() {
 fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
     use crate::directory::TAGGING_SLOT;
     let key = |bench: &mut Bench, slot: SlotId| {
-        let listing = &bench.door().directory.listings[usize::from(slot.0)];
+        let listing = &bench.vip_port().directory.listings[usize::from(slot.0)];
         listing.cookie_key.unwrap()
     };
     let cookie = |bench: &mut Bench, from: SocketAddr| {
@@ -290,7 +290,7 @@ fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
         let (flow, flags) = (Flow::new(ack.dst, ack.src), Flags::RST);
         bench.send(ack.clone());
         bench.pass(Duration::from_millis(5));
-        let has_opened = bench.door().directory.trusts(flow);
+        let has_opened = bench.vip_port().directory.trusts(flow);
         bench.send(Transmit {
             flags,
             ..ack.clone()
@@ -345,7 +345,7 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
             let flow = Flow::new(ack.dst, ack.src);
             bench.send(ack);
             bench.pass(Duration::from_millis(10));
-            bench.door().directory.trusts(flow)
+            bench.vip_port().directory.trusts(flow)
         });
         assert_eq!(opens, [true, false], "{slot:?}");
     }
@@ -374,7 +374,7 @@ fn nor_does_it_keep_the_peers_of_another_range_out_of_its_slot() {
         let flow = Flow::new(ack.dst, ack.src);
         bench.send(ack);
         bench.pass(Duration::from_millis(10));
-        bench.door().directory.trusts(flow)
+        bench.vip_port().directory.trusts(flow)
     });
     assert_eq!(Vec::from_iter(opens), [false, true, true, true]);
 }
@@ -395,7 +395,7 @@ fn a_range_that_keeps_spending_cookies_keeps_no_other_out_and_spends_none_twice(
             bench.pass(Duration::from_millis(25));
             let flows = acks.iter().map(|ack| Flow::new(ack.dst, ack.src));
             flows
-                .filter(|&it| bench.door().directory.trusts(it))
+                .filter(|&it| bench.vip_port().directory.trusts(it))
                 .count()
         });
         opened[0]
@@ -439,7 +439,7 @@ fn a_range_has_no_more_sessions_than_the_memory_budget_carries_and_keeps_no_othe
 }
 
 #[test]
-fn a_hold_time_below_the_floor_is_refused_and_so_is_none() {
+fn a_hold_time_below_the_low_watermark_is_refused_and_so_is_none() {
     for (hold_time, answer) in [(0, REFUSED), (8, REFUSED), (9, ACCEPTED)] {
         assert_eq!(
             Bench::new(true).connect("10.0.0.1:5000", hold_time, 0),
@@ -449,7 +449,7 @@ fn a_hold_time_below_the_floor_is_refused_and_so_is_none() {
 }
 
 #[test]
-fn a_door_carries_nothing_from_strangers_little_of_a_flood_and_all_of_a_trusted_connection() {
+fn a_vip_carries_nothing_from_strangers_little_of_a_flood_and_all_of_a_trusted_connection() {
     const FRAMES: u32 = 40_000;
     let flood = |from: fn(u32) -> SocketAddr, flags| {
         let mut bench = Bench::new(false);
@@ -457,7 +457,7 @@ fn a_door_carries_nothing_from_strangers_little_of_a_flood_and_all_of_a_trusted_
             cookie_key: Some(CookieKey([1; 16])),
             flows: [(Flow::new(SERVICE.parse().unwrap(), host(0)), Trust::Full)].into(),
         };
-        (bench.door().directory).replace(cluster::slot_of(host(0).ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::slot_of(host(0).ip()), Arc::new(listing));
         (0..FRAMES).for_each(|number| bench.forge(from(number), flags));
         let (answers, carried) = bench.pass(Duration::ZERO);
         bench.forge(host(1 << 20), flags);
@@ -480,7 +480,7 @@ fn a_door_carries_nothing_from_strangers_little_of_a_flood_and_all_of_a_trusted_
 }
 
 #[test]
-fn a_peers_own_segments_pass_a_door_in_a_blind_flood_in_its_name() {
+fn a_peers_own_segments_pass_a_vip_in_a_blind_flood_in_its_name() {
     let (key, service, peer) = (CookieKey([1; 16]), SERVICE.parse().unwrap(), host(0));
     let flooded = Trust::Near(tcp::RoughPosition::new(1 << 31, 1 << 30));
     let marked = key.mark(service, peer, 5).wrapping_add(1);
@@ -490,7 +490,7 @@ fn a_peers_own_segments_pass_a_door_in_a_blind_flood_in_its_name() {
             cookie_key: Some(key),
             flows: BTreeMap::from_iter(trust.map(|it| (Flow::new(service, peer), it))),
         };
-        (bench.door().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
         (0..10_000).for_each(|_| bench.forge(peer, Flags::ACK));
         bench.pass(Duration::ZERO);
         for (seq, ack, passes) in [(1 << 31, 7, false), (1 << 31, ack, true)] {
@@ -510,7 +510,7 @@ fn so_does_the_last_ack_of_a_handshake_that_began_under_the_key_before() {
             cookie_key: Some(CookieKey([number; 16])),
             ..Listing::default()
         };
-        (bench.door().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
     }
     (0..10_000).for_each(|_| bench.forge(peer, Flags::ACK));
     bench.pass(Duration::ZERO);
@@ -523,8 +523,8 @@ fn so_does_the_last_ack_of_a_handshake_that_began_under_the_key_before() {
     }
 }
 
-/// A door that knows so many flooded connections, all with the numbers that [`Bench::forge`] gives.
-fn door_with_flooded(count: u32) -> Bench {
+/// A node that knows so many flooded connections, all with the numbers that [`Bench::forge`] gives.
+fn vip_with_flooded(count: u32) -> Bench {
     let mut bench = Bench::new(false);
     let mut listings = BTreeMap::<_, Listing>::new();
     for peer in (0..count).map(host) {
@@ -536,14 +536,14 @@ fn door_with_flooded(count: u32) -> Bench {
         listing.flows.insert(flow, Trust::Near(position));
     }
     for (slot, listing) in listings {
-        bench.door().directory.replace(slot, Arc::new(listing));
+        bench.vip_port().directory.replace(slot, Arc::new(listing));
     }
     bench
 }
 
 #[test]
-fn floods_with_the_right_numbers_stop_no_other_flooded_connection_at_a_door() {
-    let mut bench = door_with_flooded(500);
+fn floods_with_the_right_numbers_stop_no_other_flooded_connection_at_a_vip() {
+    let mut bench = vip_with_flooded(500);
     for _ in 0..100 {
         (100..500).for_each(|own| bench.forge(host(own), Flags::ACK));
     }
@@ -557,7 +557,7 @@ fn floods_with_the_right_numbers_stop_no_other_flooded_connection_at_a_door() {
 #[test]
 fn a_flood_with_the_right_numbers_is_put_out_of_the_queue_of_flooded_connections() {
     for own in [1, 100] {
-        let mut bench = door_with_flooded(10 + own);
+        let mut bench = vip_with_flooded(10 + own);
         for (frames, ms) in [(20_000, 100), (0, 2000)] {
             (0..frames).for_each(|it| bench.forge(host(10 + it % own), Flags::ACK));
             (0..100).for_each(|it| bench.forge(host(it % 10), Flags::ACK));
@@ -579,7 +579,7 @@ fn a_flood_with_the_right_numbers_is_put_out_of_the_queue_of_flooded_connections
 /// It gets 940 frames with about the right number of a blind flood of 800,000 a second.
 #[test]
 fn a_bystander_that_is_taken_for_loud_is_still_told_from_a_blind_flood() {
-    let mut bench = door_with_flooded(301);
+    let mut bench = vip_with_flooded(301);
     (0..3000).for_each(|it| bench.forge(host(1 + it % 300), Flags::ACK));
     (0..940).for_each(|_| bench.forge(host(0), Flags::ACK));
     bench.pass(Duration::from_millis(100));
@@ -594,7 +594,7 @@ fn tags_are_the_same_in_all_slots_and_last_no_longer_than_cookies() {
         (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
         let [tags, earlier] = bench.worker.poll_filter_spec().unwrap().tag_keys;
         assert!(seen.last().is_none_or(|&it| it == earlier));
-        let mut listings = bench.door().directory.listings.iter();
+        let mut listings = bench.vip_port().directory.listings.iter();
         assert!(listings.all(|it| it.cookie_key.unwrap().tags() == tags));
         assert!(!seen.contains(&tags));
         seen.push(tags);
@@ -621,7 +621,7 @@ fn a_flooded_connection_is_not_trusted_until_the_flood_has_stopped() {
             (0..per_tick).for_each(|_| bench.forge(flow.remote, Flags::ACK));
             bench.pass(Duration::from_millis(50));
         }
-        assert_eq!(bench.door().directory.trusts(flow), is_trusted);
+        assert_eq!(bench.vip_port().directory.trusts(flow), is_trusted);
     }
 }
 
@@ -639,7 +639,7 @@ fn an_address_that_stands_out_of_a_flood_is_named_until_that_has_stopped() {
 }
 
 /// A frame for a peer, as an owner hands it to a standby.
-fn detoured(bench: &Bench) -> Bytes {
+fn relayed(bench: &Bench) -> Bytes {
     let mut transmit = call("10.0.0.1:1000".parse().unwrap(), bench.now)
         .poll_transmit(bench.now)
         .unwrap();
@@ -652,7 +652,7 @@ fn detoured(bench: &Bench) -> Bytes {
 #[test]
 fn a_standby_sends_nothing_from_a_tenure_that_has_ended() {
     let mut bench = Bench::new(false);
-    let frame = detoured(&bench);
+    let frame = relayed(&bench);
     for (from, tenure, count) in [("b", 1, 1), ("b", 0, 0), ("c", 1, 0)] {
         let message = Relayed::Outbound(Tenure(tenure), &frame[..]).encode();
         (bench.worker).handle_message(NodeId::of(from), Lane::Packets, message, bench.now);
@@ -667,7 +667,7 @@ fn an_owner_without_a_lease_hands_its_standby_nothing() {
     use crate::bus::{Bus, Stage, Threads};
     use crate::messages::ToSteering;
     let bench = Bench::new(true);
-    let (now, frame) = (bench.now, detoured(&bench));
+    let (now, frame) = (bench.now, relayed(&bench));
     let (mut bus, until) = (Bus::new(Threads::new(1)), now + Duration::from_secs(1));
     let mut steering = crate::ingress::Steering::new(Setup {
         name: "a".into(),
@@ -678,8 +678,8 @@ fn an_owner_without_a_lease_hands_its_standby_nothing() {
     steering.follow(&View::lone(Config::parse(CONFIG).unwrap()), &mut bus, now);
     steering.handle(ToSteering::Lease(until), &mut bus, now);
     for (at, is_sent) in [(now, true), (until, false)] {
-        let detour = ToSteering::Detour(NodeId::of("b"), Tenure(1), frame.clone());
-        steering.handle(detour, &mut bus, at);
+        let relay = ToSteering::Relay(NodeId::of("b"), Tenure(1), frame.clone());
+        steering.handle(relay, &mut bus, at);
         assert_eq!(steering.poll_carried().is_some(), is_sent);
     }
 }
@@ -687,7 +687,7 @@ fn an_owner_without_a_lease_hands_its_standby_nothing() {
 #[test]
 fn the_kernel_is_given_a_pin_only_while_the_gateway_answers_at_that_mac() {
     let (mut bench, gateway) = (Bench::new(true), IpAddr::from([198, 18, 0, 9]));
-    bench.peers.hold_doors(vec![gateway], bench.now);
+    bench.peers.hold_vips(vec![gateway], bench.now);
     for (answers, pins) in [(true, vec![(gateway, ROUTER)]), (false, Vec::new())] {
         for _ in 0..20 {
             for frame in bench.pass(crate::TICK).0.iter().filter(|_| answers) {

@@ -24,7 +24,7 @@ pub(crate) use order::Order;
 pub(crate) use record::{
     AwaitedBfd, Batch, BfdUp, Faults, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record,
 };
-pub(crate) use staleness::{Marker, Overtaken, Staleness};
+pub(crate) use staleness::{EndMarker, Overtaken, Staleness};
 
 #[derive(Default)]
 pub(crate) struct Journal {

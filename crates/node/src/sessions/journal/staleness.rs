@@ -22,7 +22,7 @@ const MOST_OVERTAKEN: usize = 2 + RESEND_TIME_S as usize;
 
 /// What ends the wait for a family's routes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Marker {
+pub(crate) enum EndMarker {
     EndOfRib,
     EndOfRefresh,
 }
@@ -35,7 +35,7 @@ pub(crate) struct Staleness {
     pub(crate) base: RefreshEpoch,
     /// Markers up to this position have been acted on, so a replay passes over them.
     handled: RefreshEpoch,
-    awaited: ByFamily<Option<Marker>>,
+    awaited: ByFamily<Option<EndMarker>>,
     /// Routes of earlier epochs are stale.
     begun: StaleBelow,
     /// Routes of earlier epochs are dead.
@@ -107,7 +107,7 @@ impl Staleness {
     /// A Beginning of Route Refresh ends at `offset`. It is ignored during a restart.
     pub(crate) fn begin_refresh(&mut self, family: Family, offset: u64) {
         let position = self.base + offset;
-        if position > self.handled && self.awaited[family] != Some(Marker::EndOfRib) {
+        if position > self.handled && self.awaited[family] != Some(EndMarker::EndOfRib) {
             // What is left of a second that is running counts for nothing.
             self.left_s[family] = RESEND_TIME_S + u32::from(self.is_waiting());
             if !self.is_waiting() {
@@ -115,13 +115,13 @@ impl Staleness {
             }
             (self.handled, self.begun[family]) = (position, position);
             (self.beyond_s[family], self.then_s[family]) = (0, 0);
-            self.awaited[family] = Some(Marker::EndOfRefresh);
+            self.awaited[family] = Some(EndMarker::EndOfRefresh);
         }
     }
 
     /// A marker ends at `offset`. One that nobody waits for is ignored.
-    pub(crate) fn end(&mut self, family: Family, marker: Marker, offset: u64) {
-        if marker == Marker::EndOfRib {
+    pub(crate) fn end(&mut self, family: Family, marker: EndMarker, offset: u64) {
+        if marker == EndMarker::EndOfRib {
             self.whole.insert(family);
         }
         let position = self.base + offset;
@@ -150,14 +150,14 @@ impl Staleness {
         }
         for family in Family::ALL {
             let stays = promised.notification || promised.stale_time(family) > 0;
-            if self.awaited[family] == Some(Marker::EndOfRib) && !stays {
+            if self.awaited[family] == Some(EndMarker::EndOfRib) && !stays {
                 self.give_up(family);
             }
         }
         // A successor may parse this input again. Its End-of-RIB is not the one that is now awaited.
         self.handled = self.base + length;
         self.begun = ByFamily::all(self.handled + 1);
-        self.awaited = ByFamily::all(Some(Marker::EndOfRib));
+        self.awaited = ByFamily::all(Some(EndMarker::EndOfRib));
         (self.lost, self.left_s) = (true, ByFamily::all(promised.restart_time.into()));
         self.beyond_s = ByFamily::all(0);
         self.then_s = ByFamily::from_fn(|it| promised.stale_time(it));
@@ -335,9 +335,9 @@ mod tests {
         for (promised, forwarding) in [(ipv4, all), (all, ipv4)] {
             let mut state = restarted(Staleness::default(), promised, forwarding);
             state.begin_refresh(Ipv4, 50);
-            state.end(Ipv4, Marker::EndOfRefresh, 100);
+            state.end(Ipv4, EndMarker::EndOfRefresh, 100);
             assert_eq!(dead(&state, 0), [false, true]);
-            state.end(Ipv4, Marker::EndOfRib, 200);
+            state.end(Ipv4, EndMarker::EndOfRib, 200);
             assert_eq!(dead(&state, 0), [true, true]);
             assert_eq!(dead(&state, state.epoch_at(20, 0)), [false, false]);
         }
@@ -355,7 +355,7 @@ mod tests {
     fn markers_may_be_parsed_again() {
         let parse = |state: &mut Staleness| {
             state.begin_refresh(Ipv6, 100);
-            state.end(Ipv6, Marker::EndOfRefresh, 200);
+            state.end(Ipv6, EndMarker::EndOfRefresh, 200);
             state.begin_refresh(Ipv6, 300);
         };
         let mut state = Staleness::default();
@@ -379,9 +379,9 @@ mod tests {
             ..GracefulRestart::default()
         };
         let mut state = Staleness::default();
-        state.end(Ipv4, Marker::EndOfRib, 1000);
+        state.end(Ipv4, EndMarker::EndOfRib, 1000);
         state.lose(1000, promised);
-        state.end(Ipv4, Marker::EndOfRib, 1000);
+        state.end(Ipv4, EndMarker::EndOfRib, 1000);
         assert_eq!(dead(&state, 0), [false, false]);
     }
 
@@ -493,7 +493,7 @@ mod tests {
                 assert!(!dead(&state.0, 0)[1]);
                 if second % 100 == 0 {
                     state.change(|it| it.begin_refresh(other, second * 10));
-                    state.change(|it| it.end(Ipv4, Marker::EndOfRefresh, second * 10 + 1));
+                    state.change(|it| it.end(Ipv4, EndMarker::EndOfRefresh, second * 10 + 1));
                 }
                 state.wait(1);
             }

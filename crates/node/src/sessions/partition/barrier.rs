@@ -13,7 +13,7 @@ use cluster::SlotId;
 use rib::SessionId;
 
 use super::Slots;
-use super::copy::Duty;
+use super::copy::ReplicaRole;
 use super::owner::Stage;
 use crate::sessions::session::Session;
 
@@ -72,7 +72,8 @@ impl Slots {
         self.owned
             .ready()
             .all(|owner| owner.stage == Stage::Serving)
-            && !(self.copies.ready()).any(|copy| matches!(copy.duty, Duty::TakingOver { .. }))
+            && !(self.copies.ready())
+                .any(|copy| matches!(copy.role, ReplicaRole::TakingOver { .. }))
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

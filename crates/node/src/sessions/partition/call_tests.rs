@@ -124,7 +124,7 @@ impl Call {
         let slots = self.worker.slots();
         slots.step(true, Default::default(), self.now);
         let segments = slots.output.packets.drain(..).filter_map(|it| match it {
-            Outbound::Segment(transmit, _) | Outbound::Detour(_, transmit, _) => Some(transmit),
+            Outbound::Segment(transmit, _) | Outbound::Relay(_, transmit, _) => Some(transmit),
             _ => None,
         });
         segments.collect()
@@ -568,8 +568,8 @@ fn a_tick_has_work_only_for_the_peers_that_have_spoken() {
         for _ in 0..10 {
             call.converse(1);
             let slots = call.worker.slots();
-            slots.proofs.begin(call.now);
-            slots.proofs.handle_proved(call.now);
+            slots.read_indexes.begin(call.now);
+            slots.read_indexes.handle_proved(call.now);
             if slots.checkpoint.is_running {
                 slots.end_checkpoint();
             }

@@ -5,7 +5,7 @@
 //! the input that the joiner has, so parsing that input over them ends in the right state.
 //!
 //! Routes take turns at the link with everything else, so a copy ends however busy the link is.
-//! But they leave a narrow card's larger part to the standbys, as commits wait for those. And only a
+//! But they leave a slow NIC's larger part to the standbys, as commits wait for those. And only a
 //! [window](crate::flow::copying) of them is on its way, as the joiner's own sessions wait behind them.
 //!
 //! Meanwhile the joiner fetches what peers hold and its Loc-RIB no longer has. It counts only after that.
@@ -172,7 +172,8 @@ impl Owner {
         let base = replicas
             .iter()
             .flat_map(|r| r.to_records().map(|record| (r.id, record)));
-        let base = (base.chain(self.hold_downs.to_records())).chain([self.floor.to_record()]);
+        let base =
+            (base.chain(self.hold_downs.to_records())).chain([self.low_watermark.to_record()]);
         let last = self
             .followers
             .admit(joiner, &base.collect(), &self.journal, links);

@@ -8,8 +8,8 @@ use cluster::{Birth, Epoch, Holder, NodeId, SlotId};
 use rib::SessionId;
 
 use super::deferred_free::DeferredFree;
-use super::floor::Floor;
 use super::hold_down::HoldDowns;
+use super::low_watermark::LowWatermark;
 use super::sessions::Sessions;
 use super::streams;
 use super::untold::Found;
@@ -26,10 +26,10 @@ pub(crate) struct SlotReplica {
     pub(super) journal: Journal,
     pub(super) replicas: Sessions<Replica>,
     pub(super) hold_downs: HoldDowns,
-    pub(super) floor: Floor,
+    pub(super) low_watermark: LowWatermark,
     /// As this joiner, the node has yet to get the old values that the sessions name.
     pub(super) lacks_past: Option<Holder>,
-    pub(super) duty: Duty,
+    pub(super) role: ReplicaRole,
     /// A record did not fit, so the node asks for a new copy.
     pub(super) is_damaged: bool,
     /// The sessions that it has said it is behind with. None until it has told this owner.
@@ -37,7 +37,7 @@ pub(crate) struct SlotReplica {
     pub(super) last_tick: Option<std::time::Instant>,
 }
 
-pub(super) enum Duty {
+pub(super) enum ReplicaRole {
     /// It has heard nothing from the present owner, or is itself an owner out of service.
     Waiting,
     /// It follows the owner of this epoch.
@@ -57,9 +57,9 @@ impl SlotReplica {
             journal: Journal::default(),
             replicas: Sessions::default(),
             hold_downs: HoldDowns::default(),
-            floor: Floor::default(),
+            low_watermark: LowWatermark::default(),
             lacks_past: None,
-            duty: Duty::Waiting,
+            role: ReplicaRole::Waiting,
             is_damaged: false,
             behind: None,
             last_tick: None,
@@ -76,20 +76,22 @@ impl SlotReplica {
         links: &mut Links,
     ) {
         (self.lacks_past).take_if(|it| !placement.joiners.contains(it));
-        match &mut self.duty {
-            Duty::TakingOver { followers, .. } if mine && followers.epoch == placement.epoch => {
+        match &mut self.role {
+            ReplicaRole::TakingOver { followers, .. }
+                if mine && followers.epoch == placement.epoch =>
+            {
                 followers.follow(placement);
             }
-            Duty::Following(epoch) if *epoch == placement.epoch => {}
+            ReplicaRole::Following(epoch) if *epoch == placement.epoch => {}
             _ if mine => {
                 self.end_memberships(passes);
                 let followers = Followers::begin(id, placement, &self.journal, links);
-                self.duty = Duty::TakingOver {
+                self.role = ReplicaRole::TakingOver {
                     followers,
                     reads: VecDeque::new(),
                 };
             }
-            _ => self.duty = Duty::Waiting,
+            _ => self.role = ReplicaRole::Waiting,
         }
     }
 
@@ -101,7 +103,7 @@ impl SlotReplica {
         deferred_free: &mut DeferredFree,
         feeder: &mut Feeder,
     ) -> (bool, Vec<Found>) {
-        let Duty::TakingOver { followers, .. } = &mut self.duty else {
+        let ReplicaRole::TakingOver { followers, .. } = &mut self.role else {
             return (false, Vec::new());
         };
         let committed = followers.committed(&self.journal);
@@ -139,7 +141,8 @@ impl SlotReplica {
         passes: &Passes,
         deferred_free: &mut DeferredFree,
     ) {
-        let following = matches!(self.duty, Duty::Following(epoch) if epoch == placement.epoch);
+        let following =
+            matches!(self.role, ReplicaRole::Following(epoch) if epoch == placement.epoch);
         match order {
             Order::Resume { committed, tail }
                 if (placement.standbys.iter().chain(&placement.lagging))
@@ -147,7 +150,7 @@ impl SlotReplica {
             {
                 self.commit(committed, passes, deferred_free);
                 self.journal.adopt(committed, tail);
-                (self.duty, self.behind) = (Duty::Following(placement.epoch), None);
+                (self.role, self.behind) = (ReplicaRole::Following(placement.epoch), None);
             }
             Order::Base {
                 joiner,
@@ -159,11 +162,11 @@ impl SlotReplica {
                     .into_iter()
                     .for_each(|old| deferred_free.add(old.routes));
                 (self.hold_downs, self.is_damaged) = Default::default();
-                (self.floor, self.lacks_past) = (Floor::default(), Some(joiner));
+                (self.low_watermark, self.lacks_past) = (LowWatermark::default(), Some(joiner));
                 self.apply(sessions, passes, deferred_free);
                 self.journal = Journal::after(committed);
                 self.journal.adopt(committed, tail);
-                (self.duty, self.behind) = (Duty::Following(placement.epoch), None);
+                (self.role, self.behind) = (ReplicaRole::Following(placement.epoch), None);
             }
             Order::Routes {
                 session,
@@ -193,7 +196,7 @@ impl SlotReplica {
                 _ = self.commit(committed, passes, deferred_free)
             }
             Order::Behind(sessions) => {
-                if let Duty::TakingOver { followers, .. } = &mut self.duty {
+                if let ReplicaRole::TakingOver { followers, .. } = &mut self.role {
                     followers.handle_behind(from, sessions);
                 }
             }
@@ -228,7 +231,7 @@ impl SlotReplica {
                     self.replicas.push(Replica::new(id, *origin, fed, acked));
                 }
                 Record::HoldDown(hold) => self.hold_downs.apply(*hold),
-                Record::Floor(index) => self.floor.apply(index),
+                Record::LowWatermark(index) => self.low_watermark.apply(index),
                 Record::Closed => {
                     if let Some(closed) = self.replicas.take(id) {
                         deferred_free.add(closed.routes);

@@ -10,7 +10,7 @@ use cluster::{Event, LogIndex, Request, SlotId, slot_of};
 use config::{Config, LocationId, Role};
 use rib::{RouteWriter, SessionId, Source};
 
-use super::copy::Duty;
+use super::copy::ReplicaRole;
 use super::tests::{churn, lone_node, lone_node_with, sessions};
 use crate::Worker;
 use crate::messages::feed::{Cause, Feed};
@@ -451,7 +451,7 @@ fn an_end_that_the_next_owner_commits_is_taken_for_a_cut_off() {
         &slots.passes,
         &mut slots.links,
     );
-    assert!(matches!(copy.duty, Duty::TakingOver { .. }));
+    assert!(matches!(copy.role, ReplicaRole::TakingOver { .. }));
     slots.copies.insert(slot, copy);
     slots.step(true, Default::default(), now);
     assert!(

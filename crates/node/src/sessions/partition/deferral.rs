@@ -40,7 +40,7 @@ impl Deferral {
         (self.told)
             .retain(|&slot, _| !has_entered && view.slot(slot).epoch == old.slot(slot).epoch);
         // A majority that serves on takes this node's copies away.
-        if !view.map.duty.speaks()
+        if !view.map.cluster_mode.speaks()
             || !(view.map.slots.iter()).any(|slot| slot.copies().any(|it| it == view.me))
         {
             self.patience = None;
@@ -112,7 +112,7 @@ impl Slots {
     /// Call it at each tick.
     pub(crate) fn review_deferral(&mut self, now: Instant) {
         let config = &self.view.config;
-        let has_patience = config.restart.deferral_time > 0 && self.view.map.duty.speaks();
+        let has_patience = config.restart.deferral_time > 0 && self.view.map.cluster_mode.speaks();
         let is_needed = (config.restart.deferral_time > 0 || config.learns_igp())
             && (self.is_census_due() || self.view.is_restarting());
         if is_needed {
@@ -145,7 +145,7 @@ impl Slots {
             };
             for session in &owner.sessions {
                 // A shadow's mirror is established also while its peer is away.
-                if session.replica.phase.established().is_some() && view.map.duty.speaks() {
+                if session.replica.phase.established().is_some() && view.map.cluster_mode.speaks() {
                     senders
                         .connected
                         .insert(session.address(), session.replica.id);

@@ -4,7 +4,7 @@
 //! for that, as all sessions would wait. It names the sessions that have most left, and their owners
 //! keep those peers' windows shut (I11).
 
-use super::copy::Duty;
+use super::copy::ReplicaRole;
 use super::{LEAST_SHARE, PARSE_WORK, Slots};
 use crate::sessions::journal::Order;
 use crate::sessions::session::Replica;
@@ -35,7 +35,7 @@ impl Slots {
                 });
             }
             let is_lost = |it: &&Replica| it.is_unparsed() && it.phase.routing().is_some();
-            if let Duty::Following(_) = copy.duty {
+            if let ReplicaRole::Following(_) = copy.role {
                 for replica in copy.replicas.awake().filter(is_lost) {
                     let order = Order::Unparsed(replica.id);
                     self.links.tell_owner(id, self.view.slot(id), order);
@@ -95,14 +95,14 @@ impl Slots {
                 },
                 |replica| replica.fall_asleep(copy.last_tick).then_some(None),
             );
-            if let Duty::Following(_) = copy.duty
+            if let ReplicaRole::Following(_) = copy.role
                 && copy.behind.as_ref() != Some(&behind)
             {
                 copy.behind = Some(behind.clone());
                 self.links
                     .tell_owner(id, self.view.slot(id), Order::Behind(behind));
             }
-            is_at_rest && !matches!(copy.duty, Duty::TakingOver { .. })
+            is_at_rest && !matches!(copy.role, ReplicaRole::TakingOver { .. })
         });
         purging == 0 || self.unparsed_bytes > 0
     }

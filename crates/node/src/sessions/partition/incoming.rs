@@ -46,8 +46,10 @@ type Batches = BTreeMap<SlotId, Batch>;
 impl Slots {
     /// Whether it may be given more: it is a shadow, and all that it was given has committed.
     fn is_idle_shadow(&self, attempt: Attempt) -> bool {
-        matches!(self.view.map.duty, cluster::Duty::Following(..))
-            && self.share_in(attempt).is_some()
+        matches!(
+            self.view.map.cluster_mode,
+            cluster::ClusterMode::Following(..)
+        ) && self.share_in(attempt).is_some()
             && (self.owned.values()).all(|it| it.mirrors.batches.is_empty() && !it.sources_changed)
     }
 
@@ -246,7 +248,7 @@ impl Slots {
         let (Some(configured), Some(corrections), true) = (
             self.view.config.peer(peer),
             corrections,
-            owner.floor.allows(index),
+            owner.low_watermark.allows(index),
         ) else {
             return Err(failed(format!(
                 "the table of {peer} has changed since it was compared"
@@ -254,17 +256,17 @@ impl Slots {
         };
         if dialect.families.contains(bgp::Family::RtConstrain) {
             let filter = mirror.routes.target_filter(replica.staleness.dead_below);
-            replica.holds.await_memberships(dialect.families);
+            replica.adj_rib_out.await_memberships(dialect.families);
             replica
-                .holds
+                .adj_rib_out
                 .set_filter(filter, !session.awaits_memberships);
         }
-        replica.holds.assume_table(
+        replica.adj_rib_out.assume_table(
             (&self.view.config, &configured.group, &dialect),
             (index, self.view.policy_version()),
             [&session.owed_end_of_rib, &session.owed_refresh].map(|it| terms::known(it)),
         );
-        let pieces = corrections.cut_for(peer, replica.holds.filter());
+        let pieces = corrections.cut_for(peer, replica.adj_rib_out.filter());
         replica.write(pieces);
         Ok((replica, Some(mirror.id)))
     }
@@ -295,15 +297,15 @@ fn read_hold_down(it: &handover::HoldDown) -> Result<HoldDown> {
 }
 
 impl Owner {
-    /// A shadow's floor must rise, or its table would keep every change. Its sessions propose no views.
-    pub(super) fn record_floor_alone(&mut self, view: &View, links: &mut Links) {
+    /// A shadow's low watermark must rise, or its table would keep every change. Its sessions propose no views.
+    pub(super) fn record_low_watermark_alone(&mut self, view: &View, links: &mut Links) {
         let mut batch = Batch::new();
         if matches!(
-            view.map.duty,
-            cluster::Duty::Following(..) | cluster::Duty::Shadow
+            view.map.cluster_mode,
+            cluster::ClusterMode::Following(..) | cluster::ClusterMode::Shadow
         ) || self.sessions.is_empty()
         {
-            self.floor.collect_record(&mut batch);
+            self.low_watermark.collect_record(&mut batch);
         }
         if !batch.is_empty() {
             self.followers.append(&mut self.journal, batch, 0, links);

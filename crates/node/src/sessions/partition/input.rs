@@ -6,7 +6,7 @@ use std::time::Instant;
 use cluster::{Epoch, Holder, NodeId, Role, SlotId, slot_of};
 use wire::{Inbound, Packet};
 
-use super::copy::{Duty, SlotReplica};
+use super::copy::{ReplicaRole, SlotReplica};
 use super::owner::Owner;
 use super::{Slots, ticks};
 use crate::messages::feed::Read;
@@ -31,7 +31,7 @@ impl Slots {
         self.deferral.follow(&old, view);
         (self.withholding.outage).take_if(|(number, _)| *number != view.map.restart.number);
         self.note_former_leases(&old, now);
-        self.follow_duty(&old.map.duty, now);
+        self.follow_cluster_mode(&old.map.cluster_mode, now);
         self.passes.end_if(|it| {
             view.tenure() != old.tenure() || view.map.tenure(it.owner) != Some(it.tenure)
         });
@@ -42,13 +42,13 @@ impl Slots {
         if (view.map.in_service()).any(|node| view.map.tenure(node) != old.map.tenure(node)) {
             self.announce_sources();
         }
-        let has_lost_a_door =
-            (old.map.doors.iter()).any(|&holder| view.map.role(holder) > Role::Full);
-        if view.map.doors != old.map.doors && has_lost_a_door {
+        let has_lost_a_vip =
+            (old.map.vips.iter()).any(|&holder| view.map.role(holder) > Role::Full);
+        if view.map.vips != old.map.vips && has_lost_a_vip {
             self.end_outage(now);
         }
-        if view.map.doors != old.map.doors {
-            (self.sessions_mut()).for_each(|session| session.handle_door_move(now));
+        if view.map.vips != old.map.vips {
+            (self.sessions_mut()).for_each(|session| session.handle_vip_move(now));
         }
         if view.map.peer_probes != old.map.peer_probes {
             (self.sessions_mut()).for_each(|session| session.probe_peer(now));
@@ -104,7 +104,7 @@ impl Slots {
             // A snapshot of the log may have skipped the map that dropped this node.
             let is_named_anew = |it: Holder| it.node == view.me && !before.joiners.contains(&it);
             if placement.new_copies().any(is_named_anew) {
-                copy.duty = Duty::Waiting;
+                copy.role = ReplicaRole::Waiting;
             }
             copy.follow(id, placement, mine, &self.passes, &mut self.links);
             self.copies.insert(id, copy);
@@ -119,7 +119,7 @@ impl Slots {
         }
     }
 
-    /// Packets may have been lost for want of a door or a lease.
+    /// Packets may have been lost for want of a VIP or a lease.
     pub(in crate::sessions) fn end_outage(&mut self, now: Instant) {
         (self.sessions_mut()).for_each(|session| session.handle_outage_end(now));
     }
@@ -138,7 +138,7 @@ impl Slots {
     }
 
     pub(in crate::sessions) fn handle_packet(&mut self, inbound: Inbound<'_>, now: Instant) {
-        if !self.view.map.duty.speaks() {
+        if !self.view.map.cluster_mode.speaks() {
             return;
         }
         let peer = inbound.peer();
@@ -245,7 +245,7 @@ impl Slots {
     fn leading(&mut self, slot: SlotId) -> Option<(&mut Followers, &mut VecDeque<Read>)> {
         match (
             self.owned.get_mut(slot),
-            self.copies.get_mut(slot).map(|it| &mut it.duty),
+            self.copies.get_mut(slot).map(|it| &mut it.role),
         ) {
             (
                 Some(Owner {
@@ -253,7 +253,7 @@ impl Slots {
                 }),
                 _,
             )
-            | (_, Some(Duty::TakingOver { followers, reads })) => Some((followers, reads)),
+            | (_, Some(ReplicaRole::TakingOver { followers, reads })) => Some((followers, reads)),
             _ => None,
         }
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cluster::{Epoch, Event, Holder, Lane, Map, NodeId, SlotId};
 use config::Config;
 use guard::planted::{self, Kind, Site};
-use rib::{Chunk, Delta, Holds, ShardId};
+use rib::{AdjRibOut, Chunk, Delta, ShardId};
 
 use super::tests::sessions;
 use crate::messages::{Demand, Offer, Receipt};
@@ -30,8 +30,8 @@ struct Pair {
     now: Instant,
     /// What `a` sends on this lane does not arrive.
     stuck: Option<Lane>,
-    /// What `a` has sent that its card still holds, when each has crossed, and how long a byte takes.
-    card: VecDeque<(Instant, Lane, Bytes)>,
+    /// What `a` has sent that its NIC still holds, when each has crossed, and how long a byte takes.
+    nic: VecDeque<(Instant, Lane, Bytes)>,
     byte_time: Duration,
     step: Duration,
 }
@@ -56,7 +56,7 @@ impl Pair {
             map,
             now,
             stuck: None,
-            card: VecDeque::new(),
+            nic: VecDeque::new(),
             byte_time: Duration::ZERO,
             step: Duration::from_micros(100),
         };
@@ -86,12 +86,12 @@ impl Pair {
             while let Some((_, lane, bytes)) = self.a.poll_message() {
                 assert!(bytes.len() <= LONGEST_MESSAGE_BYTES, "{}", bytes.len());
                 if self.stuck != Some(lane) {
-                    let free_at = self.card.back().map_or(self.now, |it| it.0);
+                    let free_at = self.nic.back().map_or(self.now, |it| it.0);
                     let crossed_at = free_at + self.byte_time * bytes.len() as u32;
-                    self.card.push_back((crossed_at, lane, bytes));
+                    self.nic.push_back((crossed_at, lane, bytes));
                 }
             }
-            while let Some((_, lane, bytes)) = self.card.pop_front_if(|it| it.0 <= self.now) {
+            while let Some((_, lane, bytes)) = self.nic.pop_front_if(|it| it.0 <= self.now) {
                 self.b.handle_message(self.a.me(), lane, bytes, self.now);
             }
             self.b.step(self.now);
@@ -291,7 +291,7 @@ fn an_owner_that_steps_down_without_a_sessions_routes_tells_its_successor() {
         slot.standbys = vec![Holder { node, ..b }];
     });
     pair.byte_time = Duration::ZERO;
-    pair.card.iter_mut().for_each(|it| it.0 = pair.now);
+    pair.nic.iter_mut().for_each(|it| it.0 = pair.now);
     pair.run(3000);
     assert!(pair.a.slots().copied().all(|it| it.phase.is_closing()));
     assert!((sessions(&mut pair.b, 0).iter()).all(|it| it.replica.phase.is_closing()));
@@ -493,7 +493,7 @@ fn a_small_record_commits_soon_however_many_slots_flood_a_narrow_link() {
     assert!(committed.iter().all(|&it| it > 5000), "{committed:?}");
 }
 
-/// A node that returns takes most of a narrow card for its copies, and packets are then lost too.
+/// A node that returns takes most of a slow NIC for its copies, and packets are then lost too.
 #[test]
 #[should_panic = "bug 207"]
 fn a_small_record_commits_soon_when_a_congested_link_falls_to_an_eighth() {
@@ -529,7 +529,7 @@ fn a_small_record_commits_soon_when_a_congested_link_falls_to_an_eighth() {
 }
 
 #[test]
-fn a_copy_keeps_little_in_the_card_while_a_standbys_link_is_short_of_it() {
+fn a_copy_keeps_little_in_the_nic_while_a_standbys_link_is_short_of_it() {
     let mut pair = Pair::new(|_, _| {});
     pair.add(0, large_routes(800));
     pair.run(1000);
@@ -552,7 +552,7 @@ fn a_copy_keeps_little_in_the_card_while_a_standbys_link_is_short_of_it() {
     pair.change(|map, b| map.slots[0].joiners.push(b));
     for _ in 0..5000 {
         pair.run(1);
-        let queued: usize = pair.card.iter().map(|it| it.2.len()).sum();
+        let queued: usize = pair.nic.iter().map(|it| it.2.len()).sum();
         assert!(queued < 48 << 10, "{queued}");
     }
     assert_eq!(pair.copy(0).routes.len(), 800);
@@ -594,7 +594,7 @@ fn offer(pair: &mut Pair) {
             session: session.replica.id,
             number: session.last_want(),
             slices: vec![Chunk::new(vec![0; 64].into()).into()],
-            holds: Some(Holds::default()),
+            adj_rib_out: Some(AdjRibOut::default()),
         }));
     }
 }

@@ -20,7 +20,7 @@
 //! | `listing`, `declaration` | tell the other nodes and the log of the sessions |
 //! | `streams` | give the members of shared streams their passes |
 //! | `owner`, `catch_up` | send new records to the standbys, and routes to the joiners |
-//! | `floor` | say which views of the Loc-RIB the copies must keep |
+//! | `low_watermark` | say which views of the Loc-RIB the copies must keep |
 //! | `transmit` | build packets |
 //! | `following` | parse input as a standby |
 
@@ -37,7 +37,6 @@ mod declaration;
 mod deferral;
 mod deferred_free;
 mod feeding;
-mod floor;
 mod following;
 mod hold_down;
 mod incoming;
@@ -47,12 +46,13 @@ mod line;
 mod link_tests;
 mod listing;
 mod liveness;
+mod low_watermark;
 mod outgoing;
 mod output;
 mod owner;
 mod pacing;
 #[cfg(test)]
-mod proof_tests;
+mod read_index_tests;
 mod reads;
 mod ready;
 mod resets;
@@ -81,7 +81,7 @@ use rib::SessionId;
 use super::feeder::Feeder;
 use super::journal::Links;
 use super::passes::Passes;
-use super::proofs::Proofs;
+use super::read_indexes::ReadIndexes;
 use super::samples::{Samples, Served};
 use super::session::{Parser, Replica, Session};
 use crate::bus::{RETRY, earliest};
@@ -94,8 +94,8 @@ use crate::view::View;
 use barrier::{Checkpoint, Drain};
 use copy::SlotReplica;
 use deferred_free::DeferredFree;
-use floor::Reporting;
 pub use hold_down::Clearing;
+use low_watermark::Reporting;
 pub(crate) use output::Output;
 use owner::Owner;
 use pacing::Pacing;
@@ -138,7 +138,7 @@ pub(crate) struct Slots {
     last_request: (cluster::Attempt, u64),
     pub(super) held: Held,
     checkpoint: Checkpoint,
-    pub(super) proofs: Proofs,
+    pub(super) read_indexes: ReadIndexes,
     deferral: deferral::Deferral,
     withholding: withholding::Withholding,
     /// The peers whose BFD packets were overdue at the last tick.
@@ -205,7 +205,7 @@ impl Slots {
             last_request: (0, 0),
             held: Held::default(),
             checkpoint: Checkpoint::default(),
-            proofs: Proofs::default(),
+            read_indexes: ReadIndexes::default(),
             deferral: Default::default(),
             withholding: Default::default(),
             overdue_bfd: Vec::new(),
@@ -302,7 +302,7 @@ impl Slots {
         self.samples.probe(&mut self.feeder, &self.view);
         self.continue_drain();
         self.begin_checkpoint();
-        self.send_marker(now);
+        self.send_pacing_token(now);
 
         guard::enter(&"writing journals and packets");
         self.publish(now);
@@ -316,7 +316,7 @@ impl Slots {
             owner.settle(
                 (&self.view, &self.withholding),
                 self.directory.allowance.holds_first_tables,
-                &mut self.proofs,
+                &mut self.read_indexes,
                 &mut self.output,
                 self.crowded_ticks.map(|_| now),
             )

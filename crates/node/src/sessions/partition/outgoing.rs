@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use cluster::{Attempt, Duty, SLOTS};
+use cluster::{Attempt, ClusterMode, SLOTS};
 use handover::{Count, Reply, Result, failed};
 use rand::Rng;
 use rib::LogIndex;
@@ -42,7 +42,7 @@ impl Slots {
         let View {
             me, map, budget, ..
         } = &self.view;
-        if !matches!(map.duty, Duty::Offered(..)) {
+        if !matches!(map.cluster_mode, ClusterMode::Offered(..)) {
             return;
         }
         let slots = map.slots.iter().filter(|it| it.owner == *me).count();
@@ -62,24 +62,24 @@ impl Slots {
         }
     }
 
-    pub(super) fn follow_duty(&mut self, old: &Duty, now: Instant) {
-        let duty = &self.view.map.duty;
+    pub(super) fn follow_cluster_mode(&mut self, old: &ClusterMode, now: Instant) {
+        let cluster_mode = &self.view.map.cluster_mode;
         // The time as a shadow was no outage of the sessions.
         if !old.speaks() {
             self.last_tick = now;
         }
-        self.gate = match duty.pause() {
-            _ if !duty.speaks() => Gate::Sealed,
+        self.gate = match cluster_mode.pause() {
+            _ if !cluster_mode.speaks() => Gate::Sealed,
             None => Gate::Open,
             pause if pause == old.pause() => self.gate.max(Gate::NoInput),
             Some(_) => Gate::NoInput,
         };
-        if duty.attempt() != old.attempt() {
+        if cluster_mode.attempt() != old.attempt() {
             self.sessions_mut().for_each(Session::end_tap);
             self.owned
                 .values_mut()
                 .for_each(|it| it.mirrors.forget_streams());
-        } else if duty != old {
+        } else if cluster_mode != old {
             self.owned
                 .values_mut()
                 .for_each(|it| it.sessions.wake_all());
@@ -94,15 +94,15 @@ impl Slots {
                 .get(it)
                 .is_some_and(|it| it.stage == Stage::Serving)
         };
-        (self.view.map.duty.attempt() == attempt && mine().all(is_serving))
+        (self.view.map.cluster_mode.attempt() == attempt && mine().all(is_serving))
             .then(|| upgrade::share(&self.view, mine().count(), SLOTS))
     }
 
     /// Whether this pause has reached it. It fails once that is over.
     fn is_in_pause(&self, (attempt, round): (Attempt, u32)) -> Result<bool> {
-        match &self.view.map.duty {
-            duty if duty.pause() == Some((attempt, round)) => Ok(true),
-            duty if *duty == Duty::Offered(attempt, round) => Ok(false),
+        match &self.view.map.cluster_mode {
+            cluster_mode if cluster_mode.pause() == Some((attempt, round)) => Ok(true),
+            cluster_mode if *cluster_mode == ClusterMode::Offered(attempt, round) => Ok(false),
             _ => Err(failed("the pause is over")),
         }
     }
@@ -124,7 +124,7 @@ impl Slots {
     ) -> Result<bool> {
         let share = self
             .share_in(attempt)
-            .filter(|_| self.view.map.duty.speaks());
+            .filter(|_| self.view.map.cluster_mode.speaks());
         let share = share.ok_or_else(|| failed("sessions are moving between nodes"))?;
         let (mut budget_bytes, mut has_more) = (TAP_BYTES, false);
         for owner in self.owned.values_mut() {
@@ -159,10 +159,10 @@ impl Slots {
         let keeps_up = |it: &&Session| {
             it.replica.reading == Reading::Prompt
                 && it.exported().is_some()
-                && it.holds().is_level()
+                && it.adj_rib_out().is_level()
         };
         self.sessions().filter(keeps_up).all(|it| {
-            (it.holds().reached() >= index || it.holds().holds_nothing())
+            (it.adj_rib_out().reached() >= index || it.adj_rib_out().holds_nothing())
                 && it.replica.written <= it.transport.tcp.acked() + LITTLE_BYTES
         })
     }

@@ -12,12 +12,12 @@ use tcp::Transmit;
 use wire::Packet;
 
 use super::catch_up::CatchUp;
-use super::copy::{Duty, SlotReplica};
+use super::copy::{ReplicaRole, SlotReplica};
 use super::declaration::Declared;
 use super::deferred_free::DeferredFree;
 use super::feeding::Rotation;
-use super::floor::Floor;
 use super::hold_down::HoldDowns;
+use super::low_watermark::LowWatermark;
 use super::outgoing::Gate;
 use super::output::Output;
 use super::reads::Answer;
@@ -31,7 +31,7 @@ use crate::messages::{Ticket, ToExporting};
 use crate::segments::{self, BGP_PORT, Outbound, Refusal, password};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
-use crate::sessions::proofs::Proofs;
+use crate::sessions::read_indexes::ReadIndexes;
 use crate::sessions::samples::Samples;
 use crate::sessions::session::{Admission, Event, Handshakes, Session};
 use crate::view::View;
@@ -55,7 +55,7 @@ pub(crate) struct Owner {
     pub(super) sessions: Sessions<Session>,
     pub(super) handshakes: Handshakes,
     pub(super) hold_downs: HoldDowns,
-    pub(super) floor: Floor,
+    pub(super) low_watermark: LowWatermark,
     pub(super) mirrors: super::incoming::Mirrors,
     /// The slot's standbys hold all passes up to this one that any of its members can take.
     pub(super) passes_held: Ticket,
@@ -93,7 +93,7 @@ pub(crate) struct Owner {
 impl Owner {
     /// Takes up a copy whose whole journal has committed in this epoch.
     pub(super) fn take_over(copy: SlotReplica, view: &View, mtu: u16, now: Instant) -> Owner {
-        let Duty::TakingOver { followers, reads } = copy.duty else {
+        let ReplicaRole::TakingOver { followers, reads } = copy.role else {
             unreachable!("only the new owner takes over");
         };
         let resume = |mut replica: crate::sessions::session::Replica| {
@@ -107,7 +107,7 @@ impl Owner {
             sessions: copy.replicas.into_iter().map(resume).collect(),
             handshakes: Handshakes::default(),
             hold_downs: copy.hold_downs,
-            floor: copy.floor,
+            low_watermark: copy.low_watermark,
             mirrors: Default::default(),
             passes_held: Ticket::default(),
             resets: VecDeque::new(),
@@ -138,9 +138,9 @@ impl Owner {
             journal: self.journal,
             replicas: replicas.collect(),
             hold_downs: self.hold_downs,
-            floor: self.floor.committed(),
+            low_watermark: self.low_watermark.committed(),
             lacks_past: None,
-            duty: Duty::Waiting,
+            role: ReplicaRole::Waiting,
             behind: None,
             last_tick: None,
         }
@@ -273,7 +273,7 @@ impl Owner {
     ) {
         let mut batch = Vec::new();
         if gate == Gate::Sealed {
-            return self.record_floor_alone(view, links);
+            return self.record_low_watermark_alone(view, links);
         }
         self.hold_downs.collect_records(&mut batch);
         let admit = |tcp: &tcp::Opened| {
@@ -322,7 +322,7 @@ impl Owner {
                 left_bytes += unrecorded(session);
             }
         }
-        self.floor.collect_record(&mut batch);
+        self.low_watermark.collect_record(&mut batch);
         let awaited = self
             .resets
             .back()
@@ -352,7 +352,7 @@ impl Owner {
         &mut self,
         (view, withholding): (&View, &Withholding),
         holds_first_tables: bool,
-        proofs: &mut Proofs,
+        read_indexes: &mut ReadIndexes,
         out: &mut Output,
         crowded_at: Option<Instant>,
     ) -> bool {
@@ -362,14 +362,15 @@ impl Owner {
             |session| {
                 let is_just_lost = self.just_lost.iter().any(|it| it.0 == session.address());
                 let withheld = withholding.of(view, session, is_just_lost);
-                if !view.map.duty.speaks() || !session.withhold(withheld, view.map.version.index())
+                if !view.map.cluster_mode.speaks()
+                    || !session.withhold(withheld, view.map.version.index())
                 {
                     return !has_news && session.is_at_rest();
                 }
-                if session.awaits_proof(proofs) {
+                if session.awaits_read_index(read_indexes) {
                     return false;
                 }
-                let must_wait = holds_first_tables && !session.holds().has_first_table();
+                let must_wait = holds_first_tables && !session.adj_rib_out().has_first_table();
                 let sent = session.sent();
                 let want = (!must_wait)
                     .then(|| session.poll_want(slot, epoch))
@@ -437,8 +438,8 @@ impl Owner {
                     self.hold_downs.apply(*hold);
                     continue;
                 }
-                if let Record::Floor(index) = record {
-                    self.floor.apply(index);
+                if let Record::LowWatermark(index) = record {
+                    self.low_watermark.apply(index);
                     continue;
                 }
                 let Some(at) = self.sessions.position(id) else {

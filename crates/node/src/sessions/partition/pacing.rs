@@ -1,4 +1,4 @@
-//! A group's two parts in [pacing](crate::flow::pacing): it sends markers behind its sessions' routes, and
+//! A group's two parts in [pacing](crate::flow::pacing): it sends pacing tokens behind its sessions' routes, and
 //! it says how much of the Loc-RIB it has sent.
 //!
 //! Only lag that is our own counts. A peer that reads slowly, is far away or has asked for a whole
@@ -13,7 +13,7 @@ use rib::SessionId;
 use super::Slots;
 use super::owner::Stage;
 use crate::clock::TICK;
-use crate::flow::pacing::{ByWork, LONGEST_EXPORT_WAIT, Marker, Passed, Work};
+use crate::flow::pacing::{ByWork, LONGEST_EXPORT_WAIT, PacingToken, Passed, Work};
 use crate::sessions::session::Session;
 
 /// A session that is so many ticks behind has dropped out of the shared passes, or has had nothing to be sent.
@@ -22,32 +22,32 @@ const STRAGGLER_TICKS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Pacing {
-    last: Marker,
+    last: PacingToken,
     /// The round trip to the farthest node.
     distance: Duration,
-    /// The sessions whose credit waits for each marker.
-    out: ByWork<VecDeque<(Marker, SlotId, SessionId)>>,
-    /// The indexes that markers wait for, and those that they have waited for lately.
+    /// The sessions whose credit waits for each pacing token.
+    out: ByWork<VecDeque<(PacingToken, SlotId, SessionId)>>,
+    /// The indexes that pacing tokens wait for, and those that they have waited for lately.
     awaited: ByWork<VecDeque<(Instant, LogIndex)>>,
     lately: VecDeque<(Instant, LogIndex)>,
     /// The last that they have stopped waiting for.
     exported: ByWork<LogIndex>,
     /// Those who have not been sent this much are stragglers.
-    floor: LogIndex,
+    low_watermark: LogIndex,
     /// Something may have been sent, or is newly awaited, since all sessions were last looked at.
     pub(super) has_news: bool,
 }
 
 impl Slots {
-    /// Sends one marker for all the sessions that have parsed enough since their last.
-    pub(super) fn send_marker(&mut self, now: Instant) {
+    /// Sends one pacing token for all the sessions that have parsed enough since their last.
+    pub(super) fn send_pacing_token(&mut self, now: Instant) {
         let Pacing {
             last,
             out,
             distance,
             ..
         } = &mut self.pacing;
-        let marker = last.next();
+        let pacing_token = last.next();
         for owner in self
             .owned
             .ready_mut()
@@ -56,14 +56,14 @@ impl Slots {
             let slot = owner.id();
             for session in owner.sessions.ready_mut() {
                 session.set_distance(*distance);
-                if let Some(work) = session.take_marker(marker, now) {
-                    out[work as usize].push_back((marker, slot, session.replica.id));
-                    *last = marker;
+                if let Some(work) = session.take_pacing_token(pacing_token, now) {
+                    out[work as usize].push_back((pacing_token, slot, session.replica.id));
+                    *last = pacing_token;
                 }
             }
         }
-        if *last == marker {
-            self.feeder.send_marker(marker);
+        if *last == pacing_token {
+            self.feeder.send_pacing_token(pacing_token);
         }
     }
 
@@ -73,7 +73,7 @@ impl Slots {
 
     pub(crate) fn handle_passed(&mut self, work: Work, passed: Passed, now: Instant) {
         let out = &mut self.pacing.out[work as usize];
-        while let Some((_, slot, id)) = out.pop_front_if(|it| it.0 <= passed.marker) {
+        while let Some((_, slot, id)) = out.pop_front_if(|it| it.0 <= passed.pacing_token) {
             if let Some(session) = self
                 .owned
                 .get_mut(slot)
@@ -95,10 +95,14 @@ impl Slots {
     /// The newest awaited indexes that have been sent, if that is news. A quarter of the sessions may
     /// lack it, so that one slow standby does not set the pace.
     pub(crate) fn poll_exported(&mut self, now: Instant) -> Option<ByWork<LogIndex>> {
-        let Pacing { lately, floor, .. } = &mut self.pacing;
+        let Pacing {
+            lately,
+            low_watermark,
+            ..
+        } = &mut self.pacing;
         while let Some((_, index)) = lately.pop_front_if(|it| it.0 + TICK * STRAGGLER_TICKS <= now)
         {
-            *floor = index;
+            *low_watermark = index;
         }
         let has_sent = std::mem::take(&mut self.output.has_exported);
         (std::mem::take(&mut self.pacing.has_news) || has_sent).then_some(())?;
@@ -117,7 +121,7 @@ impl Pacing {
         now: Instant,
     ) -> Option<ByWork<LogIndex>> {
         let mut reached = |with_backlogs: bool| {
-            sent.retain(|it| it.0 >= self.floor || with_backlogs && it.1);
+            sent.retain(|it| it.0 >= self.low_watermark || with_backlogs && it.1);
             let quarter = sent.len() / 4;
             (!sent.is_empty()).then(|| sent.select_nth_unstable(quarter).1.0)
         };
@@ -149,7 +153,7 @@ fn only_bulk_work_waits_a_second_for_stragglers_if_over_a_quarter_are_behind_by_
         let (start, index) = (Instant::now(), LogIndex(9));
         let mut pacing = Pacing {
             awaited: Work::ALL.map(|_| [(start, index)].into()),
-            floor: LogIndex(5),
+            low_watermark: LogIndex(5),
             ..Pacing::default()
         };
         let mut sent = vec![(LogIndex(1), is_ours); behind];

@@ -43,8 +43,8 @@ impl Slots {
             [replica.origin.tcp.reset_at(tcp.acked()), tcp.abort()].map(|reset| (reset, replica))
         }));
         // Another cluster may have these sessions by now, at the very same positions.
-        let duty = &self.view.map.duty;
-        all.filter(|_| duty.speaks() && duty.pause().is_none())
+        let cluster_mode = &self.view.map.cluster_mode;
+        all.filter(|_| cluster_mode.speaks() && cluster_mode.pause().is_none())
     }
 }
 

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::ops::{Deref, Index, IndexMut};
 use std::time::Instant;
 
-use rib::{Holds, SessionId};
+use rib::{AdjRibOut, SessionId};
 
 use super::ready::Ready;
 use super::summary::{Digests, Summary};
@@ -218,7 +218,7 @@ impl<S> Sessions<S> {
     }
 
     /// Forgets the summary if it no longer holds.
-    pub(super) fn summarise(&mut self, digest: impl Fn(&S) -> (Digest, &Holds)) {
+    pub(super) fn summarise(&mut self, digest: impl Fn(&S) -> (Digest, &AdjRibOut)) {
         let changed = self.changed.iter().map(|at| (at, digest(&self.list[at])));
         if self.digests.update(self.list.len(), changed) {
             self.summary = Summary::default();

@@ -75,24 +75,25 @@ impl Slots {
 impl SlotReplica {
     /// Ends each membership with all the passes that this node holds. It was a standby for every one that was sent (I2).
     pub(super) fn end_memberships(&mut self, passes: &Passes) {
-        let applied = (self.replicas.iter()).map(|it| (it.id, (it, it.place, it.holds.clone())));
+        let applied =
+            (self.replicas.iter()).map(|it| (it.id, (it, it.place, it.adj_rib_out.clone())));
         let mut all = BTreeMap::from_iter(applied);
         for (id, record) in self.journal.unapplied() {
             match (record, all.get_mut(id)) {
                 (Record::Joined(at), Some((_, place, _))) => *place = Some(*at),
                 (Record::Followed(next), Some((_, Some(place), _))) => place.next = *next,
-                (Record::Output { delta, .. }, Some((.., holds))) => holds.apply(delta),
+                (Record::Output { delta, .. }, Some((.., adj_rib_out))) => adj_rib_out.apply(delta),
                 (Record::Left(_), Some((_, place, _))) => *place = None,
                 _ => {}
             }
         }
         let mut batch = Vec::new();
-        for (id, (replica, place, holds)) in all {
+        for (id, (replica, place, adj_rib_out)) in all {
             let Some(place) = place else { continue };
             let rest = passes.after(place).map(|(pass, _)| slices(pass, replica));
             batch.push((id, Record::Left(rest.collect())));
             if let Some((last, _)) = passes.after(place).last() {
-                let (pieces, delta) = (Vec::new(), last.holds.since(&holds));
+                let (pieces, delta) = (Vec::new(), last.adj_rib_out.since(&adj_rib_out));
                 batch.push((id, Record::Output { pieces, delta }));
             }
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use rib::{Holds, PolicyVersion};
+use rib::{AdjRibOut, PolicyVersion};
 
 use super::contact::Contact;
 use crate::messages::NamedPins;
@@ -33,24 +33,24 @@ pub(super) struct Summary {
 
 /// Each session as it was when the summary was last known to hold, by position.
 #[derive(Default)]
-pub(super) struct Digests(Vec<Option<(Digest, Holds)>>);
+pub(super) struct Digests(Vec<Option<(Digest, AdjRibOut)>>);
 
 impl Digests {
     /// Takes those of `len` sessions that may have changed. Returns whether any has.
     pub(super) fn update<'a>(
         &mut self,
         len: usize,
-        changed: impl Iterator<Item = (usize, (Digest, &'a Holds))>,
+        changed: impl Iterator<Item = (usize, (Digest, &'a AdjRibOut))>,
     ) -> bool {
         let mut has_changed = self.0.len() != len;
         self.0.resize_with(len, || None);
-        for (at, (digest, holds)) in changed {
+        for (at, (digest, adj_rib_out)) in changed {
             match &mut self.0[at] {
-                Some((old, old_holds)) if old_holds == holds => {
+                Some((old, old_adj_rib_out)) if old_adj_rib_out == adj_rib_out => {
                     has_changed |= *old != digest;
                     *old = digest;
                 }
-                old => (*old, has_changed) = (Some((digest, holds.clone())), true),
+                old => (*old, has_changed) = (Some((digest, adj_rib_out.clone())), true),
             }
         }
         has_changed

@@ -342,8 +342,8 @@ fn an_idle_session_is_in_the_next_checkpoint_though_each_outlasts_a_tick() {
             let slots = worker.slots();
             slots.feeder.begin_step(0);
             slots.step(true, Default::default(), now);
-            slots.proofs.begin(now);
-            slots.proofs.handle_proved(now);
+            slots.read_indexes.begin(now);
+            slots.read_indexes.handle_proved(now);
         }
     };
     for round in 0..4 {

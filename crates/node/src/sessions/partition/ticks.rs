@@ -146,10 +146,12 @@ impl Slots {
     /// Forgets the summaries that no longer hold. Call it before reading any.
     pub(super) fn summarise(&mut self) {
         self.owned.values_mut().for_each(|it| it.note_deliveries());
-        (self.owned.values_mut())
-            .for_each(|it| it.sessions.summarise(|it| (it.digest(), &it.replica.holds)));
+        (self.owned.values_mut()).for_each(|it| {
+            it.sessions
+                .summarise(|it| (it.digest(), &it.replica.adj_rib_out))
+        });
         (self.copies.values_mut())
-            .for_each(|it| it.replicas.summarise(|it| (it.digest(), &it.holds)));
+            .for_each(|it| it.replicas.summarise(|it| (it.digest(), &it.adj_rib_out)));
     }
 
     /// A new view may concern any session, and any summary.

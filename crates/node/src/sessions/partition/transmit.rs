@@ -1,7 +1,7 @@
 //! Which sessions get to send in a step.
 //!
 //! Two things are shared. The node's link is for [`tcp::Budget`] to share out. The thread's time
-//! is shared here: an ACK waits for three or four steps, the door's, the owner's and a standby's,
+//! is shared here: an ACK waits for three or four steps, the ingress node's, the owner's and a standby's,
 //! and a peer sends one congestion window in that time, so long steps throttle all input. Sending a
 //! table to every client would make them long. Sessions with much to send therefore get only so much
 //! of a step, which does not hold for acknowledgements and small passes.

@@ -108,7 +108,7 @@ impl Handshakes {
         None
     }
 
-    /// It is marked, so that a door can tell the peer's answer from a flood in its name.
+    /// It is marked, so that an ingress node can tell the peer's answer from a flood in its name.
     fn choose_isn(&self, local: SocketAddr, remote: SocketAddr, rng: &mut StdRng) -> u32 {
         let random = rng.random();
         self.cookie_keys[0].map_or(random, |key| key.mark(local, remote, random))
@@ -312,7 +312,7 @@ impl Handshakes {
             while let Some(transmit) = tcp.poll_transmit(now) {
                 let segment = Outbound::to_peer(transmit, config.peer(tcp.remote().ip()));
                 out.push(match tcp.stalls().checked_sub(1) {
-                    Some(turn) => segment.detoured(turn as usize),
+                    Some(turn) => segment.relayed(turn as usize),
                     None => segment,
                 });
             }

@@ -345,7 +345,7 @@ fn a_close_counts_as_silence_if_nothing_shows_that_the_router_has_heard_us() {
         let mut ends = Ends::up("bfd.enabled = true", true, false);
         ends.run(5 * SECOND);
         for offset in [0, has_acknowledged.into()] {
-            (ends.owner.transport.detour).note_acknowledged(offset, ends.now - 4 * SECOND);
+            (ends.owner.transport.relay).note_acknowledged(offset, ends.now - 4 * SECOND);
         }
         ends.owner.note_ending(&bmp::Ending::PeerClosed, ends.now);
         assert_eq!(ends.owner.silence(ends.now).is_none(), has_acknowledged);

@@ -7,8 +7,8 @@ use config::Config;
 
 use super::tests::{CONFIG, taken_over_in};
 use super::{FilterTurns, Session, memberships::Memberships};
-use crate::sessions::journal::{Marker, Phase, Record};
-use crate::sessions::proofs::Proofs;
+use crate::sessions::journal::{EndMarker, Phase, Record};
+use crate::sessions::read_indexes::ReadIndexes;
 
 fn dialect() -> Dialect {
     Dialect {
@@ -50,8 +50,8 @@ fn hear(session: &mut Session, input: Vec<u8>, now: Instant) {
 }
 
 #[test]
-fn bug_900_a_membership_and_the_end_of_memberships_each_need_a_proof_of_the_majority() {
-    let (mut now, mut proofs) = (Instant::now(), Proofs::default());
+fn bug_900_a_membership_and_the_end_of_memberships_each_need_a_read_index_of_the_majority() {
+    let (mut now, mut read_indexes) = (Instant::now(), ReadIndexes::default());
     let mut session = begun(now);
     for input in [
         Vec::new(),
@@ -61,25 +61,25 @@ fn bug_900_a_membership_and_the_end_of_memberships_each_need_a_proof_of_the_majo
         now += Duration::from_secs(2);
         hear(&mut session, input, now);
         session.follow_memberships(&mut FilterTurns::default(), now);
-        assert!(session.awaits_proof(&mut proofs) && proofs.begin(now));
-        proofs.handle_proved(now);
-        assert!(!session.awaits_proof(&mut proofs));
+        assert!(session.awaits_read_index(&mut read_indexes) && read_indexes.begin(now));
+        read_indexes.handle_proved(now);
+        assert!(!session.awaits_read_index(&mut read_indexes));
     }
 }
 
 #[test]
-fn changes_during_a_slow_proof_do_not_make_it_void() {
-    let (asked, mut proofs) = (Instant::now(), Proofs::default());
+fn changes_during_a_slow_read_index_do_not_make_it_void() {
+    let (asked, mut read_indexes) = (Instant::now(), ReadIndexes::default());
     let mut session = begun(asked);
     for second in 0..5 {
         let now = asked + Duration::from_secs(second);
         hear(&mut session, joining([second]), now);
         session.follow_memberships(&mut FilterTurns::default(), now);
-        assert!(session.awaits_proof(&mut proofs));
-        proofs.begin(now);
+        assert!(session.awaits_read_index(&mut read_indexes));
+        read_indexes.begin(now);
     }
-    proofs.handle_proved(asked);
-    assert!(!session.awaits_proof(&mut proofs));
+    read_indexes.handle_proved(asked);
+    assert!(!session.awaits_read_index(&mut read_indexes));
 }
 
 #[test]
@@ -90,9 +90,9 @@ fn bug_908_the_end_of_memberships_moves_with_the_session() {
     let mut replica = session.replica;
     replica.apply(Record::Fed(replica.parsed));
     let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
-    assert!(session.holds().awaits_memberships());
+    assert!(session.adj_rib_out().awaits_memberships());
     session.follow_memberships(&mut FilterTurns::default(), now);
-    assert!(!session.holds().awaits_memberships());
+    assert!(!session.adj_rib_out().awaits_memberships());
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn bug_1069_large_filters_are_made_in_turns_which_a_small_one_does_not_wait_for(
         hear(&mut session, joining(0..count), now);
         session
     }));
-    let has_filter = |it: &&Session| !it.holds().filter().unwrap().is_nothing();
+    let has_filter = |it: &&Session| !it.adj_rib_out().filter().unwrap().is_nothing();
     for tick in 0..5 {
         (sessions.iter_mut()).for_each(|it| it.follow_memberships(&mut turns, now));
         assert!(sessions.iter().filter(has_filter).count() <= 2 + 60 * tick);
@@ -120,7 +120,7 @@ fn bug_921_a_vpn_refresh_ends_the_wait_for_memberships_without_graceful_restart(
     for (family, waits) in [(Family::RtConstrain, true), (Family::Vpnv4, false)] {
         hear(&mut session, bgp::RefreshKind::Request.encode(family), now);
         session.follow_memberships(&mut FilterTurns::default(), now);
-        assert_eq!(session.holds().awaits_memberships(), waits);
+        assert_eq!(session.adj_rib_out().awaits_memberships(), waits);
     }
 }
 
@@ -146,13 +146,13 @@ fn bug_922_a_restarting_peers_stale_memberships_stand_in_for_its_new_ones() {
             graceful_restart: Some(offer),
             ..replica.phase.agreement().unwrap().clone()
         });
-        (replica.staleness).end(Family::RtConstrain, Marker::EndOfRib, 0);
+        (replica.staleness).end(Family::RtConstrain, EndMarker::EndOfRib, 0);
         for _ in 0..losses {
             replica.staleness.lose(0, offer);
             replica.staleness = replica.staleness.resumed(replica.id, kept);
         }
         let mut session = Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now);
         session.follow_memberships(&mut FilterTurns::default(), now);
-        assert_eq!(session.holds().awaits_memberships(), waits);
+        assert_eq!(session.adj_rib_out().awaits_memberships(), waits);
     }
 }

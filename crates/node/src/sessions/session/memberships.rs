@@ -54,7 +54,7 @@ impl Memberships {
         if let Some(families) = families.filter(|it| it.contains(FAMILY))
             && let Some(proposals) = fsm.proposals()
         {
-            proposals.change_due(|holds| holds.await_memberships(families));
+            proposals.change_due(|adj_rib_out| adj_rib_out.await_memberships(families));
         }
     }
 
@@ -92,7 +92,7 @@ impl Session {
         };
         !is_agreed(&self.fsm)
             || self.reader.memberships.made_of == Some(present())
-                && !self.holds().awaits_memberships()
+                && !self.adj_rib_out().awaits_memberships()
     }
 
     /// Whether our End-of-RIB has no further memberships to wait for.
@@ -104,7 +104,7 @@ impl Session {
                 // all that it still forwards.
                 Some(theirs) => theirs.restarting && staleness.has_kept_memberships(),
                 // It owes no End-of-RIB and loses nothing by ours, which has to precede the refresh.
-                None => self.holds().wants_vpn_refresh(),
+                None => self.adj_rib_out().wants_vpn_refresh(),
             }
     }
 
@@ -116,15 +116,18 @@ impl Session {
         let is_complete =
             self.has_first_memberships() || self.replica.clocks.age >= peer.group.rt_constrain.wait;
         let (state, replica) = (&mut self.reader.memberships, &self.replica);
-        let (holds, dead_below) = (self.fsm.proposed().holds(), self.reader.stale.dead_below());
+        let (adj_rib_out, dead_below) = (
+            self.fsm.proposed().adj_rib_out(),
+            self.reader.stale.dead_below(),
+        );
         let count = replica.routes.live_len_of(FAMILY);
         // Each filter needs a proof of its own, so a peer that kept changing its filter would never be answered.
-        if self.subscription.proof.is_some()
+        if self.subscription.read_index.is_some()
             && let Some((_, since)) = &mut state.asked
         {
             *since = now;
         }
-        let ends_wait = is_complete && holds.awaits_memberships();
+        let ends_wait = is_complete && adj_rib_out.awaits_memberships();
         let is_due = state.made_of != Some((dead_below[FAMILY], count))
             && state.rests_until.is_none_or(|it| it <= now)
             && (state.asked)
@@ -132,7 +135,7 @@ impl Session {
         let is_whole = replica.unparsed_bytes() == 0 && self.reader.stale.is_certain(replica);
         if !((ends_wait || is_due)
             && is_whole
-            && holds.has_room_for_filter()
+            && adj_rib_out.has_room_for_filter()
             && state.take_turn(count, turns, now))
         {
             return;
@@ -141,7 +144,7 @@ impl Session {
         state.made_of = Some((dead_below[FAMILY], count));
         state.rests_until = Some(now + REST * count as u32);
         if let Some(proposals) = self.fsm.proposals()
-            && proposals.change_due(|holds| holds.set_filter(filter, is_complete))
+            && proposals.change_due(|adj_rib_out| adj_rib_out.set_filter(filter, is_complete))
         {
             state.asked = Some((self.subscription.number + 1, now));
         }

@@ -36,7 +36,7 @@ impl Replica {
             // These go with the connection, the routes or the output, or mean nothing to another cluster.
             id: _,
             routes: _,
-            holds: _,
+            adj_rib_out: _,
             unpurged: _,
             input: _,
             parsed: _,

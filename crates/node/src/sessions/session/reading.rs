@@ -89,7 +89,7 @@ impl ReadingMeter {
             self.verdict = Reading::Steady;
         }
         self.has_caused_backlog = matches!(self.verdict, Reading::Steady | Reading::Slow)
-            || self.has_caused_backlog && !fsm.proposed().holds().is_level();
+            || self.has_caused_backlog && !fsm.proposed().adj_rib_out().is_level();
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));
         }

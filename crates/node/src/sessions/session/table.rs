@@ -178,12 +178,14 @@ impl Session {
         let Some(families) = self.fsm.established().map(|it| it.dialect.families) else {
             return true;
         };
-        if self.holds().withholds_end_of_rib() != (withheld != Withheld::Nothing)
+        if self.adj_rib_out().withholds_end_of_rib() != (withheld != Withheld::Nothing)
             && let Some(proposals) = self.fsm.proposals()
         {
-            proposals.change_due(|holds| match withheld {
-                Withheld::Nothing => holds.allow_end_of_rib(index),
-                _ => holds.withhold_end_of_rib(families.iter().filter(|&it| it != RtConstrain)),
+            proposals.change_due(|adj_rib_out| match withheld {
+                Withheld::Nothing => adj_rib_out.allow_end_of_rib(index),
+                _ => {
+                    adj_rib_out.withhold_end_of_rib(families.iter().filter(|&it| it != RtConstrain))
+                }
             });
         }
         let mut deferred = match withheld {
@@ -218,6 +220,6 @@ impl Session {
         let ours = self.replica.origin.open.capabilities.graceful_restart;
         ours.is_some_and(|it| !it.families.is_empty())
             && (self.fsm.established()).is_some_and(|it| it.graceful_restart.is_some())
-            && !self.holds().has_first_table()
+            && !self.adj_rib_out().has_first_table()
     }
 }

@@ -136,7 +136,7 @@ impl Session {
         let served = replica.phase.established().map(|agreed| {
             let filter = (agreed.dialect.families.contains(bgp::Family::RtConstrain))
                 .then(|| replica.routes.target_filter(replica.staleness.dead_below));
-            (agreed.dialect, replica.holds.clone(), filter)
+            (agreed.dialect, replica.adj_rib_out.clone(), filter)
         });
         let mut session = replica.to_portable(acked);
         if self.stream().is_some_and(|it| it.tap.has_earlier_updates()) {

@@ -9,7 +9,7 @@ use rib::Chunk;
 use tcp::{Flags, Segment};
 
 use super::*;
-use crate::flow::pacing::{Marker, Passed};
+use crate::flow::pacing::{PacingToken, Passed};
 use crate::messages::changes::Changes;
 use crate::segments::BGP_PORT;
 use crate::sessions::journal::Phase;
@@ -265,7 +265,7 @@ pub(super) fn commit_some_and_parse(session: &mut Session, room: usize, now: Ins
 #[test]
 fn a_flood_is_acknowledged_only_as_its_markers_come_back() {
     let (now, stream) = (Instant::now(), bgp::KEEPALIVE.repeat(20_000));
-    let (mut session, marker) = (taken_over(Vec::new(), now), Marker::default());
+    let (mut session, marker) = (taken_over(Vec::new(), now), PacingToken::default());
     session.transport.tcp.set_receive_limit(WINDOW_BYTES);
     session.receive(&stream, now);
     let acknowledged = |session: &mut Session| {
@@ -276,7 +276,7 @@ fn a_flood_is_acknowledged_only_as_its_markers_come_back() {
     assert!((64 << 10..65 << 10).contains(&first), "{first}");
     session.begin_barrier();
     assert!(session.pass_barrier(), "the rest is owed nothing");
-    assert!(session.take_marker(marker, now).is_some());
+    assert!(session.take_pacing_token(marker, now).is_some());
     assert_eq!(acknowledged(&mut session), first);
     session.handle_passed(Passed::near(marker), now + crate::clock::TICK / 2);
     assert!(acknowledged(&mut session) >= 2 * first);

@@ -7,7 +7,7 @@ use tcp::{Flags, Segment};
 use super::tests::{CONFIG, commit_some_and_parse, taken_over};
 use super::*;
 use crate::clock::TICK;
-use crate::flow::pacing::{Marker, Passed};
+use crate::flow::pacing::{PacingToken, Passed};
 use crate::sessions::journal::Phase;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -18,7 +18,7 @@ struct Flood {
     session: Session,
     now: Instant,
     last_tick: Instant,
-    /// How long a marker takes, and how late the peer hears us.
+    /// How long a pacing token takes, and how late the peer hears us.
     trip: Duration,
     delay: Duration,
     /// How much input the links to the standbys take in a step.
@@ -26,8 +26,8 @@ struct Flood {
     /// Their round trip. They take input only once in that time.
     link_trip: Duration,
     last_commit: Instant,
-    markers: VecDeque<(Instant, Marker)>,
-    marker: Marker,
+    pacing_tokens: VecDeque<(Instant, PacingToken)>,
+    pacing_token: PacingToken,
     /// The ACK and the end of the window in each of our segments, with when it arrives.
     on_the_way: VecDeque<(Instant, u64, u64)>,
     is_alive: bool,
@@ -62,8 +62,8 @@ impl Flood {
             link_bytes: usize::MAX,
             link_trip: Duration::ZERO,
             last_commit: now,
-            markers: VecDeque::new(),
-            marker: Marker::default(),
+            pacing_tokens: VecDeque::new(),
+            pacing_token: PacingToken::default(),
             on_the_way: VecDeque::new(),
             is_alive: true,
             pauses_growth: false,
@@ -108,8 +108,11 @@ impl Flood {
 
     fn step_node(&mut self) {
         let (session, now) = (&mut self.session, self.now);
-        while let Some((_, marker)) = self.markers.pop_front_if(|it| it.0 + self.trip <= now) {
-            let mut passed = Passed::near(marker);
+        while let Some((_, pacing_token)) = self
+            .pacing_tokens
+            .pop_front_if(|it| it.0 + self.trip <= now)
+        {
+            let mut passed = Passed::near(pacing_token);
             passed.round_trip = self.link_trip;
             session.handle_passed(passed, now);
         }
@@ -119,9 +122,12 @@ impl Flood {
         }
         session.begin_checkpoint();
         session.end_checkpoint();
-        if session.take_marker(self.marker.next(), now).is_some() {
-            self.marker = self.marker.next();
-            self.markers.push_back((now, self.marker));
+        if session
+            .take_pacing_token(self.pacing_token.next(), now)
+            .is_some()
+        {
+            self.pacing_token = self.pacing_token.next();
+            self.pacing_tokens.push_back((now, self.pacing_token));
         }
         if now >= self.last_tick + TICK {
             let previous = std::mem::replace(&mut self.last_tick, now);

@@ -44,13 +44,13 @@ impl<F: TableFormat> Shard<F> {
             let entry = self.entries.get_or_insert_with(key, Entry::default);
             let levels = usize::from(entry.levels) * (1 + fallbacks);
             entry.levels = levels.try_into().unwrap_or(u8::MAX);
-            self.proofs
+            self.confirmations
                 .note_decision(key, &mut entry.stamp, dirty_queue);
-            (self.proofs).doubt(key, dirty_queue.next_barrier(), dirty_queue);
+            (self.confirmations).doubt(key, dirty_queue.next_barrier(), dirty_queue);
             let is_older =
                 |it: Decision<'_>| it.version() < rules.export_since || it.is_provisional();
             if entry.is_lacking || (table.get(key)).is_some_and(|it| is_older(it.decision)) {
-                self.proofs.demand_repeat(key);
+                self.confirmations.demand_repeat(key);
             }
             entry.queue(key, dirty_queue);
         }

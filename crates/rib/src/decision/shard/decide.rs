@@ -23,9 +23,9 @@ impl<F: TableFormat> Shard<F> {
             (self.version, self.depth),
             &mut self.path_count,
         );
-        entry.drop_dead(key, live, &mut self.proofs, to.dirty_queue);
-        let is_quiet =
-            !(entry.is_lacking || self.proofs.is_blind) && entry.stamp.is_quiet(to.dirty_queue);
+        entry.drop_dead(key, live, &mut self.confirmations, to.dirty_queue);
+        let is_quiet = !(entry.is_lacking || self.confirmations.is_blind)
+            && entry.stamp.is_quiet(to.dirty_queue);
         if !entry.paths.is_empty() {
             self.choose(key, is_quiet, to);
             return compared;
@@ -37,7 +37,7 @@ impl<F: TableFormat> Shard<F> {
             self.withdraw(key, to);
             return compared.max(1);
         } else if entry.proposed.is_some() {
-            self.proofs.wait(key, to.dirty_queue);
+            self.confirmations.wait(key, to.dirty_queue);
         }
         compared
     }
@@ -49,12 +49,12 @@ impl<F: TableFormat> Shard<F> {
         barrier: BarrierId,
         to: Deciding<'_, F>,
     ) -> usize {
-        if !self.proofs.waits_for(key, barrier) {
+        if !self.confirmations.waits_for(key, barrier) {
             return 0;
         }
         let would_overtake = F::can_move(key) && !self.has_announced_all(to.dirty_queue);
         let Some(entry) = self.entries.get_mut(key) else {
-            self.proofs.forget(key);
+            self.confirmations.forget(key);
             return 0;
         };
         let (compared, live) = (
@@ -65,22 +65,22 @@ impl<F: TableFormat> Shard<F> {
                 &mut self.path_count,
             ),
         );
-        if entry.drop_dead(key, live, &mut self.proofs, to.dirty_queue) {
+        if entry.drop_dead(key, live, &mut self.confirmations, to.dirty_queue) {
             entry.queue(key, to.dirty_queue);
         }
         if entry.is_lacking && !entry.paths.is_empty() {
             self.choose(key, false, to);
-            self.proofs.forget(key);
-        } else if entry.is_lacking || self.proofs.is_blind {
+            self.confirmations.forget(key);
+        } else if entry.is_lacking || self.confirmations.is_blind {
             // Only a later version can prove it. If a report could be about it, the shard is mute until then.
-            self.is_mute |= self.proofs.must_repeat(key);
-            self.proofs.forget(key);
+            self.is_mute |= self.confirmations.must_repeat(key);
+            self.confirmations.forget(key);
             (to.dirty_queue.changed).extend(entry.queued.then(|| key.clone()));
         } else if !entry.stamp.is_quiet(to.dirty_queue) {
             let is_emptied = entry.paths.is_empty() && entry.proposed.is_some();
-            (self.proofs).miss(key, (entry.stamp, is_emptied), to.dirty_queue);
+            (self.confirmations).miss(key, (entry.stamp, is_emptied), to.dirty_queue);
         } else if entry.paths.is_empty() && would_overtake {
-            self.proofs.postpone(key, to.dirty_queue);
+            self.confirmations.postpone(key, to.dirty_queue);
         } else if entry.paths.is_empty() {
             self.withdraw(key, to);
         } else {
@@ -97,7 +97,7 @@ impl<F: TableFormat> Shard<F> {
             self.path_ids.remove(key);
             to.batch.withdraw(key.clone());
         }
-        (self.proofs).note_proof(key, &mut entry.stamp, to.dirty_queue);
+        (self.confirmations).note_confirmation(key, &mut entry.stamp, to.dirty_queue);
         self.forget(key);
     }
 
@@ -112,7 +112,7 @@ impl<F: TableFormat> Shard<F> {
         } = to;
         let entry = self.entries.get_mut(key).expect("the caller has found it");
         if let Some(ranker) = &mut ranker {
-            ranker.go_by(self.basis.facts_of(key), F::family(key));
+            ranker.go_by(self.basis.roas_and_costs_of(key), F::family(key));
         }
         // The ids outlive the choice, so they must not be changed under guard.
         let ids = (self.depth > 1).then(|| self.path_ids.get_or_insert_with(key, PathIds::default));
@@ -131,21 +131,24 @@ impl<F: TableFormat> Shard<F> {
                 entry.queued = false;
                 entry.queue(key, dirty_queue);
                 if is_quiet {
-                    self.proofs.miss(key, (entry.stamp, false), dirty_queue);
+                    self.confirmations
+                        .miss(key, (entry.stamp, false), dirty_queue);
                 }
                 return;
             }
         };
         let differs =
-            entry.proposed != Some(Fingerprint::of(choice)) || self.proofs.must_repeat(key);
-        let is_contested = entry.stamp.is_contested() && !entry.is_lacking && !self.proofs.is_blind;
+            entry.proposed != Some(Fingerprint::of(choice)) || self.confirmations.must_repeat(key);
+        let is_contested =
+            entry.stamp.is_contested() && !entry.is_lacking && !self.confirmations.is_blind;
         // A route that lacks a path counts as proven only so that no report waits for it.
-        let follows_proof = !(entry.is_lacking || self.is_mute || self.proofs.must_repeat(key))
-            && self.proofs.is_proven(entry.stamp, dirty_queue);
+        let follows_confirmation =
+            !(entry.is_lacking || self.is_mute || self.confirmations.must_repeat(key))
+                && self.confirmations.is_proven(entry.stamp, dirty_queue);
         let most_fallbacks = dirty_queue.most_fallbacks(choice.decision.bytes().len());
-        let is_full = entry.levels > most_fallbacks && !follows_proof;
-        if differs && !is_quiet && is_full && !self.proofs.must_repeat(key) {
-            return self.proofs.park_until_proven(key, dirty_queue);
+        let is_full = entry.levels > most_fallbacks && !follows_confirmation;
+        if differs && !is_quiet && is_full && !self.confirmations.must_repeat(key) {
+            return self.confirmations.park_until_proven(key, dirty_queue);
         }
         if let Some((ids, new_ids)) = ids.zip(new_ids) {
             *ids = new_ids;
@@ -159,7 +162,7 @@ impl<F: TableFormat> Shard<F> {
             if appears {
                 batch.note_appearance();
             }
-            if follows_proof {
+            if follows_confirmation {
                 batch.note_proven_predecessor();
                 entry.levels = entry.levels.min(1);
             }
@@ -167,21 +170,24 @@ impl<F: TableFormat> Shard<F> {
         }
         if entry.is_lacking {
             // No report needs to wait for a provisional decision.
-            self.proofs.note_proof(key, &mut entry.stamp, dirty_queue);
+            self.confirmations
+                .note_confirmation(key, &mut entry.stamp, dirty_queue);
         } else if is_quiet {
             if differs {
                 batch.note_proven();
                 entry.levels = weight_of(choice.decision);
-            } else if (is_contested || is_full) && !self.proofs.is_proven(entry.stamp, dirty_queue)
+            } else if (is_contested || is_full)
+                && !self.confirmations.is_proven(entry.stamp, dirty_queue)
             {
                 batch.state_passed(key);
             }
             self.shallow -= entry.deepen(false, dirty_queue);
-            self.proofs.note_proof(key, &mut entry.stamp, dirty_queue);
+            self.confirmations
+                .note_confirmation(key, &mut entry.stamp, dirty_queue);
         } else {
             self.shallow -= entry.deepen(self.is_unconfirmed, dirty_queue);
             if differs {
-                (self.proofs).note_decision(key, &mut entry.stamp, dirty_queue);
+                (self.confirmations).note_decision(key, &mut entry.stamp, dirty_queue);
             }
         }
     }

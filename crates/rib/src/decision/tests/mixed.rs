@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use bgp::{Family, Key, Opaque, OpaquePayload, Route};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use super::{facts::facts, *};
+use super::{roas_and_costs::roas_and_costs, *};
 
 const RULES: &str = r#"
 router = { asn = 65000, router_id = "192.0.2.1", addresses = ["192.0.2.1"] }
@@ -102,7 +102,10 @@ struct Inputs {
 impl Inputs {
     fn teach(&self, owner: &mut Owner) {
         let costs = self.costs.iter().map(|(&exit, &cost)| (exit, [cost; 2]));
-        owner.learn(&facts([(prefix("20.0.0.0/8"), self.valid_as)], costs));
+        owner.learn(&roas_and_costs(
+            [(prefix("20.0.0.0/8"), self.valid_as)],
+            costs,
+        ));
     }
 
     /// The peer with the best of those paths that are `eligible`.

@@ -4,14 +4,13 @@ mod activation;
 mod adj_in;
 mod barriers;
 mod best_path;
+mod buckets;
 mod bugs;
 mod collisions;
 mod depths;
-mod facts;
 mod false_alarms;
 mod floods;
 mod gaps;
-mod homes;
 mod import;
 mod misses;
 mod mixed;
@@ -21,6 +20,7 @@ mod policy_versions;
 mod postponed;
 mod ranking;
 mod reference;
+mod roas_and_costs;
 mod services;
 
 use std::{

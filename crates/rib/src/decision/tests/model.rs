@@ -436,7 +436,7 @@ impl World {
     fn is_parked(&self, key: &bgp::Key) -> bool {
         bgp::with_format!(key.family(), F => {
             let held = self.owner.shards.tables.of::<F>(key.family()).shard(crate::shard_of(key.clone()));
-            held.is_some_and(|it| it.proofs.is_parked(&crate::family::typed::<F>(key)))
+            held.is_some_and(|it| it.confirmations.is_parked(&crate::family::typed::<F>(key)))
         })
     }
 

@@ -12,8 +12,8 @@ use config::{Config, Role};
 
 use super::wire::{self, Event, Held, TestPath};
 use crate::{
-    BatchWriter, ExportRules, Exporter, Holds, LocRib, LogIndex, Pace, Pins, PolicyVersion, Pulled,
-    Recipient, ShardId, Slice, test_names as names,
+    AdjRibOut, BatchWriter, ExportRules, Exporter, LocRib, LogIndex, Pace, Pins, PolicyVersion,
+    Pulled, Recipient, ShardId, Slice, test_names as names,
 };
 
 pub(super) const ONE_STEP: Pace = Pace {
@@ -89,7 +89,7 @@ pub(super) fn config(terms: &str, groups: &[&str]) -> Config {
 pub(super) struct Peer {
     pub(super) address: IpAddr,
     pub(super) dialect: Dialect,
-    pub(super) holds: Holds,
+    pub(super) adj_rib_out: AdjRibOut,
     /// By name and path id.
     pub(super) routes: BTreeMap<(Prefix, u32), Held>,
     stale: BTreeSet<(Prefix, u32)>,
@@ -108,7 +108,7 @@ impl Peer {
                 enhanced_refresh: true,
                 ..Dialect::default()
             },
-            holds: Holds::default(),
+            adj_rib_out: AdjRibOut::default(),
             routes: BTreeMap::new(),
             stale: BTreeSet::new(),
             messages: Vec::new(),
@@ -229,7 +229,7 @@ impl Bench {
     /// Forgets the past that no peer holds, as happens a few times a second.
     pub(super) fn tidy(&mut self, peers: &[&Peer]) {
         let mut pins = Pins::new(self.table.changed());
-        for pin in peers.iter().flat_map(|it| it.holds.pins()) {
+        for pin in peers.iter().flat_map(|it| it.adj_rib_out.pins()) {
             pins.add(pin.family, pin.span, pin.index, true);
         }
         self.table.keep(&pins);
@@ -256,7 +256,8 @@ impl Bench {
         while self.exporter.work(&self.table) {}
         let groups = |peer: &&mut Peer| self.rules.groups(peer.address, &peer.dialect).unwrap();
         let groups = Vec::from_iter(peers.iter().map(groups));
-        (peers.iter().zip(&groups)).for_each(|(peer, it)| self.exporter.expect(it, &peer.holds));
+        (peers.iter().zip(&groups))
+            .for_each(|(peer, it)| self.exporter.expect(it, &peer.adj_rib_out));
         let pull = |(peer, groups): (&mut &mut Peer, &Arc<_>)| {
             let (mut out, needless) = (Vec::new(), self.exporter.needless_routes());
             let to = Recipient {
@@ -268,7 +269,7 @@ impl Bench {
                 &self.table,
                 &self.rules,
                 to,
-                &mut peer.holds,
+                &mut peer.adj_rib_out,
                 pace,
                 &mut out,
             );

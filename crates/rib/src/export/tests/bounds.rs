@@ -63,7 +63,7 @@ fn a_step_that_must_be_cut_gets_on_though_its_page_changes_at_every_turn() {
         bench.decide((0..30).map(|n| (prefix(n), padded(0, turn * 30 + n, 200))));
         bench.pull(&mut peer, ONE_STEP);
     }
-    assert!(peer.holds.has_first_table() && peer.routes.len() == 30);
+    assert!(peer.adj_rib_out.has_first_table() && peer.routes.len() == 30);
 }
 
 #[test]

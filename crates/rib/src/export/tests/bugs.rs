@@ -138,14 +138,14 @@ fn end_of_rib_waits_for_quarantined_routes_in_every_page_to_be_replaced_or_relea
                 .map(|n| (prefix(n), path(OFFENDER, n / 4, 1))),
         );
         quarantine_offender(&mut bench, false);
-        assert!(!bench.settle(&mut [&mut peer]) && !peer.holds.has_first_table());
+        assert!(!bench.settle(&mut [&mut peer]) && !peer.adj_rib_out.has_first_table());
         match is_released {
             true => quarantine_offender(&mut bench, true),
             false => bench.decide(table(0..400, 0)),
         }
         bench.confirm();
         bench.drain(&mut peer);
-        assert!(peer.holds.has_first_table() && peer.routes.len() == 400);
+        assert!(peer.adj_rib_out.has_first_table() && peer.routes.len() == 400);
     }
 }
 

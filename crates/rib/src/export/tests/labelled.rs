@@ -55,7 +55,7 @@ fn pulled_bytes(bench: &mut Bench, peer: &mut Peer, pace: Pace) -> usize {
         &bench.table,
         &bench.rules,
         to,
-        &mut peer.holds,
+        &mut peer.adj_rib_out,
         pace,
         &mut out,
     );
@@ -79,7 +79,7 @@ fn urgent_routes_under_churn_fill_no_more_than_a_peers_room_and_its_table_ends()
         let bytes = pulled_bytes(&mut bench, &mut peer, pace);
         assert!(bytes <= 3 * pace.step_bytes, "{bytes} bytes in turn {turn}");
     }
-    assert!(peer.holds.has_first_table());
+    assert!(peer.adj_rib_out.has_first_table());
 }
 
 /// Bug 1101.
@@ -129,7 +129,7 @@ fn churn_does_not_lengthen_a_first_table_of_urgent_routes() {
     let [quiet, churning] = [0, 1].map(|churn| {
         let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1));
         let (mut bytes, mut turn) = (0, 0);
-        while !peer.holds.has_first_table() {
+        while !peer.adj_rib_out.has_first_table() {
             if turn * (1 - churn) == 0 {
                 let routes = (0..300).map(|n| (host(n), path(SOURCE, n, turn)));
                 decide(&mut bench, routes);

@@ -5,7 +5,7 @@ use config::{LocationId, Role};
 
 use super::bench::*;
 use crate::{
-    BatchWriter, DecisionWriter, Holds, Pace, Path, Recipient,
+    AdjRibOut, BatchWriter, DecisionWriter, Pace, Path, Recipient,
     selection::{Pick, Ranking},
 };
 
@@ -63,22 +63,22 @@ fn groups_that_share_an_encoder_are_each_sent_the_path_of_their_own_ranking() {
     let all = [1, 2, 3].map(|n| (n, bench.rules.groups(address(n), &dialect).unwrap()));
     bench.exporter.begin_step();
     all.iter()
-        .for_each(|it| bench.exporter.expect(&it.1, &Holds::default()));
+        .for_each(|it| bench.exporter.expect(&it.1, &AdjRibOut::default()));
     for (n, groups) in &all {
         let (address, dialect, mut out) = (address(*n), &dialect, Vec::new());
-        let (to, holds) = (
+        let (to, adj_rib_out) = (
             Recipient {
                 address,
                 dialect,
                 groups,
             },
-            &mut Holds::default(),
+            &mut AdjRibOut::default(),
         );
         (bench.exporter).pull(
             &bench.table,
             &bench.rules,
             to,
-            holds,
+            adj_rib_out,
             Pace::AT_ONCE,
             &mut out,
         );

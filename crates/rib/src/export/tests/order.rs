@@ -36,7 +36,7 @@ fn a_quick_first_table_is_overtaken_only_where_it_has_been() {
     bench.decide(changed.iter().map(|&it| (it, path(SOURCE, 0, 1))));
     bench.pull(&mut peer, quick);
     assert_eq!(peer.med(sent), Some(1));
-    assert_eq!(peer.holds.pins().count(), 1);
+    assert_eq!(peer.adj_rib_out.pins().count(), 1);
     bench.drain(&mut peer);
     assert!(changed.iter().all(|&it| peer.med(it) == Some(1)));
 }
@@ -70,9 +70,9 @@ fn a_change_overtakes_the_backlog_of_another_family() {
 #[test]
 fn a_peer_that_is_slower_than_the_churn_gets_every_route_in_one_round_and_its_markers() {
     let (mut bench, mut peer) = (Bench::loaded(200), Peer::new(1));
-    peer.holds.request_refresh(Family::Ipv4);
+    peer.adj_rib_out.request_refresh(Family::Ipv4);
     let mut steps = 0;
-    while !peer.holds.is_sent_only_changes() {
+    while !peer.adj_rib_out.is_sent_only_changes() {
         steps += 1;
         bench.decide(table(0..200, steps));
         bench.confirm();
@@ -103,7 +103,7 @@ fn a_peer_keeps_its_route_and_gets_its_marker_while_a_hidden_decision_is_unprove
     bench.decide([(prefix(0), hidden), (prefix(1), path(SOURCE, 0, 1))]);
     assert_eq!(announced(&bench.drain(&mut early)), [prefix(1)]);
     let mut late = bench.joined(Peer::new(2));
-    assert!(late.holds.has_first_table() && late.routes == early.routes);
+    assert!(late.adj_rib_out.has_first_table() && late.routes == early.routes);
     bench.confirm();
     for peer in [&mut early, &mut late] {
         assert_eq!(bench.drain(peer), [Event::Withdraw(prefix(0).into())]);
@@ -166,13 +166,13 @@ fn a_refresh_sends_one_family_between_markers_and_its_request_outlives_a_record(
     let mut bench = Bench::loaded(100);
     bench.decide([(names::vpn(1, prefix(0)), path(SOURCE, 0, 0))]);
     let mut peer = bench.joined(Peer::new(1).with_vpn());
-    let mut session = peer.holds.clone();
+    let mut session = peer.adj_rib_out.clone();
     bench.decide(table(0..1, 1));
     bench.drain(&mut peer);
-    let on_its_way = peer.holds.since(&session);
+    let on_its_way = peer.adj_rib_out.since(&session);
     session.request_refresh(Family::Ipv4);
     session.apply(&on_its_way);
-    peer.holds = session;
+    peer.adj_rib_out = session;
     let events = bench.drain(&mut peer);
     assert_eq!(events[0], Event::BeginRefresh(Family::Ipv4));
     assert_eq!(events[101..], [Event::EndRefresh(Family::Ipv4)]);
@@ -240,7 +240,7 @@ fn a_long_trickle_of_withdrawals_keeps_overtaking_a_first_table() {
         bench.pull(&mut peer, ONE_STEP);
         assert_eq!(withdrawn(&peer.take()), [name]);
     }
-    assert!(!peer.holds.has_first_table());
+    assert!(!peer.adj_rib_out.has_first_table());
 }
 
 /// Bug 914.
@@ -284,7 +284,7 @@ fn a_burst_does_not_wait_for_the_end_of_a_slow_first_table() {
     bench.tidy(&[&peer]);
     (0..40).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
-    assert!(!peer.holds.has_first_table());
+    assert!(!peer.adj_rib_out.has_first_table());
 }
 
 /// Bug 1222.
@@ -292,7 +292,7 @@ fn a_burst_does_not_wait_for_the_end_of_a_slow_first_table() {
 fn a_burst_does_not_wait_for_its_turn_in_a_slow_refresh() {
     let mut bench = Bench::loaded(4000);
     let mut peer = bench.joined(Peer::new(1));
-    peer.holds.request_refresh(Family::Ipv4);
+    peer.adj_rib_out.request_refresh(Family::Ipv4);
     bench.pull(&mut peer, ONE_STEP);
     bench.withdraw((0..4000).step_by(100).map(prefix));
     bench.tidy(&[&peer]);
@@ -309,13 +309,13 @@ fn a_burst_does_not_wait_for_its_turn_in_a_slow_refresh() {
 fn bursts_that_overtake_a_refresh_do_not_keep_its_end_away() {
     let mut bench = Bench::loaded(400);
     let mut peer = bench.joined(Peer::new(1));
-    peer.holds.request_refresh(Family::Ipv4);
+    peer.adj_rib_out.request_refresh(Family::Ipv4);
     let ends = (1..100).any(|turn| {
         bench.decide(table(0..400, turn).step_by(10));
         bench.confirm();
         bench.tidy(&[&peer]);
         bench.pull(&mut peer, ONE_STEP);
-        peer.holds.is_sent_only_changes()
+        peer.adj_rib_out.is_sent_only_changes()
     });
     assert!(ends);
 }
@@ -336,7 +336,7 @@ fn small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_table() {
         bench.pull(&mut peer, ONE_STEP);
     }
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
-    assert!(!peer.holds.has_first_table());
+    assert!(!peer.adj_rib_out.has_first_table());
 }
 
 /// Whether 20 routes from so many origins overtake a slow first table or refresh.
@@ -344,7 +344,7 @@ fn burst_overtakes(origins: u32, is_refresh: bool) -> bool {
     let (mut bench, mut peer) = (Bench::loaded(4000), Peer::new(1));
     if is_refresh {
         bench.drain(&mut peer);
-        peer.holds.request_refresh(Family::Ipv4);
+        peer.adj_rib_out.request_refresh(Family::Ipv4);
     }
     (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
     bench.tidy(&[&peer]);
@@ -398,7 +398,7 @@ fn costly_small_changes_of_one_family_keep_no_burst_of_another_behind_a_first_ta
         bench.pull(&mut peer, ONE_STEP);
     }
     assert_eq!(withdrawn(&peer.take()).len(), sent.len());
-    assert!(!peer.holds.has_first_table());
+    assert!(!peer.adj_rib_out.has_first_table());
 }
 
 /// Bug 1514.
@@ -413,5 +413,5 @@ fn a_burst_from_before_a_session_takes_none_of_its_ranges() {
         ..ONE_STEP
     };
     (0..5).for_each(|_| _ = bench.pull(&mut peer, pace));
-    assert_eq!(peer.holds.pins().count(), 1);
+    assert_eq!(peer.adj_rib_out.pins().count(), 1);
 }

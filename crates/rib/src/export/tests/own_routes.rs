@@ -38,7 +38,7 @@ fn our_default_route_and_the_tables_take_turns_without_a_gap_or_a_repeat() {
                 2 => bench.decide(table(0..40, step)),
                 3 if is_in_table => (_, is_in_table) = (bench.withdraw([default]), false),
                 3 => is_in_table = true,
-                4 => peer.holds.request_refresh(Family::Ipv4),
+                4 => peer.adj_rib_out.request_refresh(Family::Ipv4),
                 _ => bench.exporter = Exporter::default(),
             }
             if is_in_table {

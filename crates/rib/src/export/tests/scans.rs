@@ -11,9 +11,9 @@ const VPNS: u32 = 200;
 /// What one pull reads for a slow peer that is partway through its first table, after every route has changed so often.
 fn read_in_a_first_table(changes: u32, changes_its_filter: bool) -> usize {
     let (mut bench, mut peer) = (loaded(VPNS), Peer::new(1).with_vpn());
-    peer.holds.await_memberships(peer.dialect.families);
+    peer.adj_rib_out.await_memberships(peer.dialect.families);
     if changes_its_filter {
-        peer.holds.set_filter(filter(0..VPNS), false);
+        peer.adj_rib_out.set_filter(filter(0..VPNS), false);
     }
     bench.drain(&mut peer);
     for med in 1..=changes {
@@ -47,7 +47,10 @@ fn most_read_in_a_step(count: u8) -> usize {
     let mut most = 0;
     for _ in 0..1000 {
         most = most.max(reads::during(|| _ = bench.round(&mut peers, Pace::AT_ONCE)));
-        if !peers.iter().any(|peer| peer.holds.is_changing_filter()) {
+        if !peers
+            .iter()
+            .any(|peer| peer.adj_rib_out.is_changing_filter())
+        {
             return most;
         }
     }

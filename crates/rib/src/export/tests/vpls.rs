@@ -66,15 +66,21 @@ fn sent(bench: &mut Bench, peer: &mut Peer) -> Vec<Sent> {
     let last = (0..10_000).find_map(|_| {
         bench.exporter.begin_step();
         while bench.exporter.work(&bench.table) {}
-        bench.exporter.expect(&groups, &peer.holds);
+        bench.exporter.expect(&groups, &peer.adj_rib_out);
         let to = Recipient {
             address: peer.address,
             dialect: &peer.dialect,
             groups: &groups,
         };
         let (table, rules) = (&bench.table, &bench.rules);
-        let pulled =
-            (bench.exporter).pull(table, rules, to, &mut peer.holds, Pace::AT_ONCE, &mut out);
+        let pulled = (bench.exporter).pull(
+            table,
+            rules,
+            to,
+            &mut peer.adj_rib_out,
+            Pace::AT_ONCE,
+            &mut out,
+        );
         matches!(pulled, Pulled::UpToDate | Pulled::Unknown).then_some(pulled)
     });
     assert!(last.is_some(), "it never comes to rest");

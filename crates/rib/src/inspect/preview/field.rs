@@ -181,8 +181,10 @@ impl<'a> Field<'a> {
             let mut ties = accepted.ties;
             if self.offers.len() > 1 {
                 let next_hop = AttrView::new(&accepted.attrs).ok()?.next_hop();
-                let facts = self.importers[side].facts.for_family(self.key.family());
-                ties.igp_cost = facts.cost(location, next_hop);
+                let roas_and_costs = self.importers[side]
+                    .roas_and_costs
+                    .for_family(self.key.family());
+                ties.igp_cost = roas_and_costs.cost(location, next_hop);
             }
             Some(Contender {
                 merit: accepted.merit,

@@ -28,8 +28,8 @@ use super::{Accepted, Excerpt, Importer, Outbound, Refusal, inbound::Cause};
 use crate::{
     Source,
     config_change::{caches, has_other_caches, has_other_routers, may_change_table},
-    facts::RoaState,
     import::Import,
+    roas_and_costs::RoaState,
     secret::SecretHash,
 };
 
@@ -82,7 +82,7 @@ impl Preview {
     /// `filters` are those of the ones that have any.
     pub fn new(
         configs: [&Arc<Config>; 2],
-        (quarantine, facts): (&Arc<Quarantine>, &Arc<crate::Facts>),
+        (quarantine, roas_and_costs): (&Arc<Quarantine>, &Arc<crate::RoasAndCosts>),
         sessions: &[(IpAddr, [Dialect; 2])],
         filters: BTreeMap<IpAddr, crate::TargetFilter>,
         leaving: BTreeSet<IpAddr>,
@@ -126,7 +126,7 @@ impl Preview {
         findings.filters = filters;
         findings.tallies = audiences.iter().map(Audience::of_own_defaults).collect();
         Preview {
-            importers: configs.map(|it| Importer::new(it, quarantine, facts)),
+            importers: configs.map(|it| Importer::new(it, quarantine, roas_and_costs)),
             is_common_import_same: configs[OLD].common_import() == configs[NEW].common_import(),
             leaving,
             audiences,
@@ -140,24 +140,29 @@ impl Preview {
         may_change_table(old, new) || crate::export::changes_export(old, new)
     }
 
-    /// Why the new configuration cannot be tried, if it needs ROAs or IGP costs that are not among the `facts`.
-    pub fn missing_input([old, new]: [&Config; 2], facts: &crate::Facts) -> Option<&'static str> {
+    /// Why the new configuration cannot be tried, if it needs ROAs or IGP costs that are not among the `roas_and_costs`.
+    pub fn missing_input(
+        [old, new]: [&Config; 2],
+        roas_and_costs: &crate::RoasAndCosts,
+    ) -> Option<&'static str> {
         let validates_anew = |(was, is): (&Group, &Group)| {
             is.import.validates() && was.import.fingerprint() != is.import.fingerprint()
         };
-        let has_roas = old.rpki.is_some() && facts.roa_state() == RoaState::Loaded;
+        let has_roas = old.rpki.is_some() && roas_and_costs.roa_state() == RoaState::Loaded;
         if !has_roas && Config::groups_across(old, new).any(validates_anew) {
             Some(
                 "a changed import policy matches on `rpki`, and the cluster has no ROAs; apply [rpki] \
                  first, and wait until `stratus show rpki` counts some",
             )
         } else if has_other_caches(old, new)
-            && !(facts.has_current_roas() && caches(new).starts_with(caches(old)))
+            && !(roas_and_costs.has_current_roas() && caches(new).starts_with(caches(old)))
         {
             Some(
                 "an import policy matches on `rpki`, and the ROAs of other `caches` are known only once those are in force",
             )
-        } else if facts.cost_summary().is_some_and(|it| it.expected.is_some())
+        } else if roas_and_costs
+            .cost_summary()
+            .is_some_and(|it| it.expected.is_some())
             && new.learns_igp()
             && may_change_table(old, new)
         {
@@ -166,7 +171,7 @@ impl Preview {
             )
         } else if has_other_routers(old, new) {
             Some("the IGP costs from other `routers` are known only once those are in force")
-        } else if facts.cost_extent() != Some(crate::facts::Extent::Whole)
+        } else if roas_and_costs.cost_extent() != Some(crate::roas_and_costs::Extent::Whole)
             && tracks_other_next_hops(old, new)
         {
             Some(

@@ -1,7 +1,7 @@
 //! What the table's past takes, and what it gives back.
 
 use super::*;
-use crate::limits::{HOME_ROWS, SLICE, SPARE_VACANCIES};
+use crate::limits::{BUCKET_ROWS, SLICE, SPARE_VACANCIES};
 
 /// How many routes differ from what they were at an index, and how many of those old values are shed.
 fn differences(table: &LocRib, index: LogIndex) -> (usize, usize) {
@@ -126,7 +126,7 @@ fn one_origins_routes_fill_many_pages_and_are_forgotten_a_slice_at_a_time() {
     assert!(
         ipv6(&table)
             .pages(Span::ALL)
-            .all(|it| it.len() <= HOME_ROWS * 5 / 4)
+            .all(|it| it.len() <= BUCKET_ROWS * 5 / 4)
     );
     withdraw(&mut table, 0..many);
     table.keep(&Pins::new(table.changed()));

@@ -1,9 +1,9 @@
 //! The table by itself. `select/tests/gaps` judges it with real shards and a real exporter.
 
 mod accounts;
+mod confirmations;
 mod memory;
 mod model;
-mod proofs;
 mod search;
 
 use std::{net::IpAddr, ops::Range};

@@ -144,7 +144,7 @@ impl Log {
         let label = [self.version, self.version.provisional()][usize::from(is_provisional)];
         batch.announce(label, key, Choice::of(decision));
         let route = state.routes.entry(key).or_insert_with(|| Route {
-            position: Home::of(Family::Ipv6, decision).position::<Ipv6>(&key),
+            position: Bucket::of(Family::Ipv6, decision).position::<Ipv6>(&key),
             levels: Vec::new(),
             indexes: Vec::new(),
             is_provisional,

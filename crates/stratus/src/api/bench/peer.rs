@@ -71,7 +71,7 @@ impl Bench {
             gateways: Vec::new(),
             on_link: Vec::new(),
         });
-        port.hold_doors(vec![PEER], now());
+        port.hold_vips(vec![PEER], now());
         let (seq, ack) = (0, 0);
         self.peer = Some(Peer {
             port,

@@ -13,7 +13,7 @@ use cluster::{Map, NodeId, SlotId, slot_of};
 use futures_util::future::join_all;
 use node::Threads;
 use rib::inspect::{Excerpt, Importer, Keys, destination};
-use rib::{Facts, SessionId, ShardId};
+use rib::{RoasAndCosts, SessionId, ShardId};
 use tokio::sync::mpsc;
 
 use super::connection::Output;
@@ -53,25 +53,25 @@ impl<'a> Follower<'a> {
 
     pub(super) async fn run(&mut self) -> anyhow::Result<Infallible> {
         let (mut imported_by, mut reported_at) = (None, Instant::now());
-        let mut last_facts = std::sync::Arc::default();
+        let mut last_roas_and_costs = std::sync::Arc::default();
         loop {
             let began = Instant::now();
             if let Ok(view) = self.api.view_again().await
-                && let Ok(facts) = self.api.outside_facts().await
+                && let Ok(roas_and_costs) = self.api.outside_roas_and_costs().await
             {
                 let (map, config) = (&view.map, &self.api.running(&view.map)?.config);
                 let import_terms = Some((map.settings_version, map.quarantine.clone()));
-                let former = std::mem::replace(&mut last_facts, facts.clone());
+                let former = std::mem::replace(&mut last_roas_and_costs, roas_and_costs.clone());
                 if std::mem::replace(&mut imported_by, import_terms) != imported_by
-                    || facts.differs_in_waiting(&former)
+                    || roas_and_costs.differs_in_waiting(&former)
                 {
                     self.monitor().handle_new_import();
-                } else if facts.may_differ_in_roas(&former) {
-                    self.follow_roas(&former, &facts).await;
+                } else if roas_and_costs.may_differ_in_roas(&former) {
+                    self.follow_roas(&former, &roas_and_costs).await;
                 }
                 let has_heard_all = self.ask_for_sessions(map).await & self.ask_for_loc_rib().await;
                 self.flush().await?;
-                let mut importer = Importer::new(config, &map.quarantine, &facts);
+                let mut importer = Importer::new(config, &map.quarantine, &roas_and_costs);
                 let until = Instant::now() + ROUND;
                 while Instant::now() < until
                     && let Some(answers) = self.read(map).await
@@ -101,8 +101,8 @@ impl<'a> Follower<'a> {
     }
 
     /// ROAs change every minute or so, which is too often to read all tables again.
-    async fn follow_roas(&mut self, former: &Facts, facts: &Facts) {
-        let Some(changes) = facts.roa_changes_since(former) else {
+    async fn follow_roas(&mut self, former: &RoasAndCosts, roas_and_costs: &RoasAndCosts) {
+        let Some(changes) = roas_and_costs.roa_changes_since(former) else {
             return self.monitor().handle_new_import();
         };
         for ShardId(shard) in ShardId::all() {

@@ -73,7 +73,7 @@ impl Terms {
 
 /// The sound node that has been in service longest. So a node's return moves nothing, as a move costs a dump.
 fn speaker(map: &Map) -> Option<NodeId> {
-    map.duty.speaks().then_some(())?;
+    map.cluster_mode.speaks().then_some(())?;
     map.in_service().min_by_key(|id| {
         let node = &map.nodes[id];
         let is_faulty = node

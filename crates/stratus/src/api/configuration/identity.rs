@@ -46,7 +46,7 @@ impl Api {
 
     /// What is done to a silent cluster reaches no peer, and the next upgrade undoes it.
     pub(crate) async fn require_speaking(&self) -> Result<(), Failure> {
-        match self.view().await?.map.duty.speaks() {
+        match self.view().await?.map.cluster_mode.speaks() {
             true => Ok(()),
             false => Err(Failure::conflict(
                 "nothing was changed: this cluster is silent, and another has the sessions; ask that one's API",
@@ -61,7 +61,8 @@ impl Api {
         new: &Config,
     ) -> Result<(), Failure> {
         let rest = |it: &Config| config::with_cluster_of(it.text(), "");
-        let is_silent = (self.handle.status().await?.map).is_some_and(|it| !it.duty.speaks());
+        let is_silent =
+            (self.handle.status().await?.map).is_some_and(|it| !it.cluster_mode.speaks());
         match is_silent && rest(old) != rest(new) {
             true => self.require_speaking().await,
             false => Ok(()),

@@ -100,8 +100,8 @@ impl Api {
             }
         }
         let (both, quarantine) = ([old.clone(), new.clone()], map.quarantine.clone());
-        let facts = self.outside_facts().await?;
-        let missing = Preview::missing_input([old, new], &facts).map(str::to_owned);
+        let roas_and_costs = self.outside_roas_and_costs().await?;
+        let missing = Preview::missing_input([old, new], &roas_and_costs).map(str::to_owned);
         let missing = missing.or_else(|| sessions.iter().find_map(missing_memberships));
         let missing = missing.or_else(|| {
             full_range(
@@ -119,7 +119,7 @@ impl Api {
         let begin = move || {
             Preview::new(
                 both.each_ref(),
-                (&quarantine, &facts),
+                (&quarantine, &roas_and_costs),
                 &sessions,
                 filters,
                 leaving,

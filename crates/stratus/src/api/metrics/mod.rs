@@ -136,12 +136,12 @@ fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
 
 fn ways(text: &mut Text, stats: &Stats) {
     let help = "Its sessions that stalled, and for which a standby sends";
-    text.table(&[("detoured_sessions", stats.detoured_sessions, help)]);
+    text.table(&[("detoured_sessions", stats.relayed_sessions, help)]);
     let help = "The known peers whose tables it still awaits after a restart of the cluster";
     text.table(&[("restart_awaited_peers", stats.awaited_peers, help)]);
     let help = "For how long full-size probes from another node have not reached this one";
     text.family("way_broken_seconds", "gauge", help);
-    for way in &stats.broken_ways {
+    for way in &stats.broken_data_paths {
         let (from, ip) = (&way.from, way.ip_version);
         let via = if way.through_router {
             "router"

@@ -1,7 +1,7 @@
 //! `stratus doctor`.
 //!
-//! That a door can move is shown by moving it. A node announces a door that another holds, sees the
-//! gateway send to it, and has the holder take the door back. No packet is lost meanwhile, because
+//! That a VIP can move is shown by moving it. A node announces a VIP that another holds, sees the
+//! gateway send to it, and has the holder take the VIP back. No packet is lost meanwhile, because
 //! any node hands on what reaches it, and that is proved first. Should the way back be interrupted,
 //! the holder's next regular announcement does the same.
 
@@ -55,8 +55,8 @@ pub(crate) async fn try_out(api: &Api, task: Task) -> Option<Bytes> {
         let (config, node) = (&running.config, running.config.node(&name)?);
         let macs = Vec::from_iter(map.nodes.values().map(|it| wire::Mac(it.mac)));
         // The addresses of a silent cluster are in use by another, which would lose its peers' packets.
-        let speaks = map.duty.speaks();
-        // The kernel takes its time to close a packet socket, and a door must not wait for that.
+        let speaks = map.cluster_mode.speaks();
+        // The kernel takes its time to close a packet socket, and a VIP must not wait for that.
         let mut segment = Segment::open(&node.interface).ok();
         let found = match task {
             Task::Examine => encode(&Host::examine(config, node, speaks.then_some(&macs))),
@@ -134,7 +134,7 @@ impl<'a> Visit<'a> {
                         "it and the other nodes can hand peers' packets to each other".to_owned(),
                     );
                     for gateway in host.gateways {
-                        self.move_door(node, gateway).await;
+                        self.move_vip(node, gateway).await;
                     }
                 }
                 Some(faults) => (faults.iter())
@@ -194,7 +194,7 @@ impl<'a> Visit<'a> {
                     ),
                     Some((true, _)) => continue,
                 };
-                // The sender would lose packets as a door's holder.
+                // The sender would lose packets as a VIP's holder.
                 faults.entry(from).or_default().push(fault);
             }
         }
@@ -212,31 +212,31 @@ impl<'a> Visit<'a> {
         })
     }
 
-    /// Moves a door of the gateway's family to `node`, and back. If it is the node's own, that is
+    /// Moves a VIP of the gateway's family to `node`, and back. If it is the node's own, that is
     /// to another node and back.
-    async fn move_door(&mut self, node: NodeId, gateway: (IpAddr, Mac)) {
-        let is_alike = |door: &IpAddr| door.is_ipv4() == gateway.0.is_ipv4();
-        // Beside ECMP next hops, the router does not use a service address as a door.
-        let next_hops = &self.config.steering.doors;
-        let is_used = |door: &IpAddr| next_hops.contains(door) || !next_hops.iter().any(is_alike);
-        // The holder must be the present one, or the test would leave the door in the wrong place.
+    async fn move_vip(&mut self, node: NodeId, gateway: (IpAddr, Mac)) {
+        let is_alike = |vip: &IpAddr| vip.is_ipv4() == gateway.0.is_ipv4();
+        // Beside ECMP next hops, the router does not use a service address as a VIP.
+        let next_hops = &self.config.steering.vips;
+        let is_used = |vip: &IpAddr| next_hops.contains(vip) || !next_hops.iter().any(is_alike);
+        // The holder must be the present one, or the test would leave the VIP in the wrong place.
         let Ok(view) = self.api.view().await else {
             return;
         };
-        if !view.map.duty.speaks() {
+        if !view.map.cluster_mode.speaks() {
             let text = "no ingress address was moved to it, as this cluster does not speak";
             return self.note(node, Outcome::Unproven, text.to_owned());
         }
-        let mut doors = self
+        let mut vips = self
             .config
-            .doors()
+            .vips()
             .into_iter()
-            .zip(view.map.doors.iter().copied());
-        let Some((door, holder)) = doors.find(|(door, _)| is_alike(door) && is_used(door)) else {
+            .zip(view.map.vips.iter().copied());
+        let Some((vip, holder)) = vips.find(|(vip, _)| is_alike(vip) && is_used(vip)) else {
             return;
         };
         if node == holder {
-            return self.note(node, Outcome::Ok, format!("it holds {door}"));
+            return self.note(node, Outcome::Ok, format!("it holds {vip}"));
         }
         let mark = rand::random();
         let claim = |one: NodeId, other: NodeId| {
@@ -245,14 +245,14 @@ impl<'a> Visit<'a> {
                 mark,
                 is_holder,
                 partner,
-                door,
+                vip,
                 gateway,
             };
             self.ask::<bool>(one, Task::Claim(claim))
         };
         let (there, back) = tokio::join!(claim(node, holder), claim(holder, node));
         let (holder, router) = (name_of(&self.map, holder), gateway.0);
-        let means = if door.is_ipv4() {
+        let means = if vip.is_ipv4() {
             "gratuitous ARP"
         } else {
             "unsolicited neighbour advertisements"
@@ -260,29 +260,27 @@ impl<'a> Visit<'a> {
         let (result, text) = match there.zip(back) {
             Some((true, true)) => (
                 Outcome::Ok,
-                format!("{door} has moved to it from {holder}, and back"),
+                format!("{vip} has moved to it from {holder}, and back"),
             ),
             Some((false, true)) => (
                 Outcome::Failed,
                 format!(
-                    "{door} does not move to it, so every session would end with {holder}; let the switch pass {means}, and have {router} accept them"
+                    "{vip} does not move to it, so every session would end with {holder}; let the switch pass {means}, and have {router} accept them"
                 ),
             ),
             Some((true, false)) => (
                 Outcome::Failed,
                 format!(
-                    "{door} has moved to it, but not back to {holder}; let the switch pass {means} from every node"
+                    "{vip} has moved to it, but not back to {holder}; let the switch pass {means} from every node"
                 ),
             ),
             Some((false, false)) => (
                 Outcome::Unproven,
-                format!("whether {door} can move is not known; let {router} answer pings from it"),
+                format!("whether {vip} can move is not known; let {router} answer pings from it"),
             ),
             None => (
                 Outcome::Unproven,
-                format!(
-                    "whether {door} can move is not known, as a node did not answer; try again"
-                ),
+                format!("whether {vip} can move is not known, as a node did not answer; try again"),
             ),
         };
         self.note(node, result, text);
@@ -314,7 +312,7 @@ impl<'a> Visit<'a> {
         for way in poll
             .answers
             .iter()
-            .flat_map(|(_, (stats, _))| &stats.broken_ways)
+            .flat_map(|(_, (stats, _))| &stats.broken_data_paths)
         {
             let by = if way.through_router {
                 "through the router"

@@ -52,8 +52,8 @@ impl Api {
         whose: Whose,
         deadline: Option<Instant>,
     ) -> Result<Share<ImportCensus>, Failure> {
-        let facts = self.outside_facts().await?;
-        let importer = Importer::new(&self.running(map)?.config, &map.quarantine, &facts);
+        let roas_and_costs = self.outside_roas_and_costs().await?;
+        let importer = Importer::new(&self.running(map)?.config, &map.quarantine, &roas_and_costs);
         let (mut census, mut done) = (ImportCensus::new(importer), 0);
         let mut pieces = self.pieces(Table::Received(whose), map);
         while let Some((piece, shards)) = pieces.recv().await.transpose()? {

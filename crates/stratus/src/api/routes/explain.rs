@@ -102,9 +102,10 @@ impl Api {
             None => (None, Vec::new()),
         };
 
-        let facts = Some(self.outside_facts().await?).filter(|_| config.rpki.is_some());
+        let roas_and_costs =
+            Some(self.outside_roas_and_costs().await?).filter(|_| config.rpki.is_some());
         let destination = rib::inspect::destination(&paths.key);
-        let roas = facts.as_ref().zip(destination.unicast_prefix());
+        let roas = roas_and_costs.as_ref().zip(destination.unicast_prefix());
 
         // There is room for the text of one answer, so no other request may run from here on.
         let mut fates = fates.into_iter();
@@ -127,7 +128,7 @@ impl Api {
                     lost_at,
                     igp_cost,
                     fate,
-                    rpki: (facts.as_ref())
+                    rpki: (roas_and_costs.as_ref())
                         .and_then(|it| it.validity(destination, &route.attrs, config.router.asn)),
                     route: readable(route)?,
                 })
@@ -138,7 +139,8 @@ impl Api {
             verdict,
             decided_by,
             paths: candidates.collect(),
-            roas: roas.map(|(facts, prefix)| super::rpki_igp::covering(facts, prefix)),
+            roas: roas
+                .map(|(roas_and_costs, prefix)| super::rpki_igp::covering(roas_and_costs, prefix)),
             other_matches: covering.iter().map(Key::to_string).collect(),
             silent_nodes: Vec::from_iter(paths.silent_nodes),
         }))
@@ -188,9 +190,10 @@ impl Api {
         offers.retain(|(_, id, route)| !passed.contains(&(route.from, *id)));
         offers.sort_by_key(|(source, id, _)| (source.address, *id));
         let (config, deadline) = (&self.running(map)?.config, Instant::now() + IMPORT_TIME);
-        let (facts, mut others) = (self.outside_facts().await?, Vec::new());
+        let (roas_and_costs, mut others) = (self.outside_roas_and_costs().await?, Vec::new());
         for (source, _, route) in offers {
-            let fate = why_absent(map, (config, &facts), (&source, &route), deadline).await;
+            let fate =
+                why_absent(map, (config, &roas_and_costs), (&source, &route), deadline).await;
             others.push((route, fate));
         }
         let paths = Paths {
@@ -206,11 +209,11 @@ impl Api {
 /// A shard's owner keeps no reason for refusing a path, so import is run again.
 async fn why_absent(
     map: &Map,
-    (config, facts): (&Arc<Config>, &Arc<rib::Facts>),
+    (config, roas_and_costs): (&Arc<Config>, &Arc<rib::RoasAndCosts>),
     (source, route): (&Source, &RawRoute),
     deadline: Instant,
 ) -> Fate {
-    let mut importer = Importer::new(config, &map.quarantine, facts);
+    let mut importer = Importer::new(config, &map.quarantine, roas_and_costs);
     while Instant::now() < deadline {
         tokio::task::yield_now().await;
         let import = || importer.run((source, &route.key, &route.attrs), |_| {});

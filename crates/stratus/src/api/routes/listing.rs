@@ -83,7 +83,7 @@ struct Page<'a> {
     listing: &'a Listing,
     rules: Rules,
     /// With our own AS.
-    facts: (Arc<rib::Facts>, u32),
+    roas_and_costs: (Arc<rib::RoasAndCosts>, u32),
     /// The rows that are yet to be looked at, each with the number of its excerpt. Once sorted, the lowest key is last.
     rows: Vec<(usize, &'a Row)>,
     /// Those that have passed the sifting.
@@ -205,7 +205,7 @@ impl<'a> Page<'a> {
         let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
         let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
         let mut list = |nlri: &Nlri, from, (attrs, reason): &Shown| {
-            if !self.listing.has_validity(key, attrs, &self.facts) {
+            if !self.listing.has_validity(key, attrs, &self.roas_and_costs) {
                 return;
             }
             self.bytes += ROUTE_BYTES + attrs.len();
@@ -342,14 +342,19 @@ impl Listing {
         &self,
         key: &Key,
         attrs: &[u8],
-        (facts, own_asn): &(Arc<rib::Facts>, u32),
+        (roas_and_costs, own_asn): &(Arc<rib::RoasAndCosts>, u32),
     ) -> bool {
         self.validity.is_none()
-            || facts.validity(destination(key), attrs, *own_asn) == self.validity
+            || roas_and_costs.validity(destination(key), attrs, *own_asn) == self.validity
     }
 
     /// The default routes that we originate for the peer whose routes are listed, if `keys` begin with them.
-    fn own_defaults(&self, config: &Config, keys: &Keys, facts: &(Arc<rib::Facts>, u32)) -> Listed {
+    fn own_defaults(
+        &self,
+        config: &Config,
+        keys: &Keys,
+        roas_and_costs: &(Arc<rib::RoasAndCosts>, u32),
+    ) -> Listed {
         let Table::Sent(peer, dialect, _) = self.table else {
             return Vec::new();
         };
@@ -366,7 +371,7 @@ impl Listing {
             };
             let is_listed = is_due
                 && self.wants(&key)
-                && self.has_validity(&key, &attrs, facts)
+                && self.has_validity(&key, &attrs, roas_and_costs)
                 && self
                     .search
                     .matches(from, &attrs, &mut Attributes::default());
@@ -443,7 +448,7 @@ impl Api {
         &self,
         listing: &Listing,
         keys: Keys,
-        (map, facts): (&cluster::Map, &Arc<rib::Facts>),
+        (map, roas_and_costs): (&cluster::Map, &Arc<rib::RoasAndCosts>),
     ) -> Result<(Piece, Rules), Failure> {
         let (config, mut window) = (
             self.running(map)?.config.clone(),
@@ -459,7 +464,7 @@ impl Api {
                 if matches!(import, Import::Anything) {
                     return Ok((self.as_received(whose, window).await?, Rules::Received));
                 }
-                let importer = Box::new(Importer::new(&config, &map.quarantine, facts));
+                let importer = Box::new(Importer::new(&config, &map.quarantine, roas_and_costs));
                 let rules = Rules::Import(importer, config.clone(), import);
                 (self.before_import(whose, window).await?, rules)
             }
@@ -501,16 +506,18 @@ impl Api {
         make: fn(Listed) -> T,
     ) -> Result<(T, Option<Keys>), Failure> {
         let map = self.view_again().await?.map;
-        let needs_facts = listing.validity.is_some()
+        let needs_roas_and_costs = listing.validity.is_some()
             || matches!(
                 listing.table,
                 Table::Received(_, Import::Accepted | Import::Refused)
             );
-        let facts = match needs_facts {
-            true => self.outside_facts().await?,
+        let roas_and_costs = match needs_roas_and_costs {
+            true => self.outside_roas_and_costs().await?,
             false => Arc::default(),
         };
-        let (piece, rules) = self.read(listing, keys.clone(), (&map, &facts)).await?;
+        let (piece, rules) = self
+            .read(listing, keys.clone(), (&map, &roas_and_costs))
+            .await?;
         let all = piece.excerpts.iter().enumerate();
         let all = all.flat_map(|(number, it)| it.rows.iter().map(move |row| (number, row)));
         let rows =
@@ -524,7 +531,7 @@ impl Api {
             rows,
             kept: Vec::new(),
             peer: None,
-            facts: (facts, self.running(&map)?.config.router.asn),
+            roas_and_costs: (roas_and_costs, self.running(&map)?.config.router.asn),
             known: HashMap::with_capacity_and_hasher(sets, Default::default()),
             barren: HashSet::default(),
             scratch: Attributes::default(),
@@ -537,7 +544,7 @@ impl Api {
             page = in_slices(page, |page, pause| page.sift(&piece, pause)).await?;
             page.failure.take().map_or(Ok(()), Err)?;
         }
-        page.sort(listing.own_defaults(&self.running(&map)?.config, &keys, &page.facts));
+        page.sort(listing.own_defaults(&self.running(&map)?.config, &keys, &page.roas_and_costs));
         let page = in_slices(page, |page, pause| page.fill(&piece, pause)).await?;
         page.failure.map_or(Ok(()), Err)?;
         let last = match page.rows.is_empty() {

@@ -9,8 +9,8 @@ use axum::extract::{Query, State};
 use bgp::Prefix;
 use config::Config;
 use node::Threads;
-use rib::Facts;
-use rib::facts::{CacheState, RoaState, WRITER_SHARD};
+use rib::RoasAndCosts;
+use rib::roas_and_costs::{CacheState, RoaState, WRITER_SHARD};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -101,18 +101,24 @@ pub(crate) struct Location {
 }
 
 impl Api {
-    pub(crate) async fn outside_facts(&self) -> Result<Arc<Facts>, Failure> {
-        let facts = self.handle.on_worker(Threads::LOG, |it, _| it.facts());
-        facts.await?.ok_or_else(|| Failure::unavailable(COPYING))
+    pub(crate) async fn outside_roas_and_costs(&self) -> Result<Arc<RoasAndCosts>, Failure> {
+        let roas_and_costs = self
+            .handle
+            .on_worker(Threads::LOG, |it, _| it.roas_and_costs());
+        roas_and_costs
+            .await?
+            .ok_or_else(|| Failure::unavailable(COPYING))
     }
 
     /// With the name of their writer.
-    async fn current_facts(&self) -> Result<(Arc<Facts>, Arc<Config>, String), Failure> {
+    async fn current_roas_and_costs(
+        &self,
+    ) -> Result<(Arc<RoasAndCosts>, Arc<Config>, String), Failure> {
         let view = self.view().await?;
         self.await_table(&view).await?;
         let writer = name_of(&view.map, view.map.shards[WRITER_SHARD.index()].owner);
         let config = self.running(&view.map)?.config.clone();
-        Ok((self.outside_facts().await?, config, writer))
+        Ok((self.outside_roas_and_costs().await?, config, writer))
     }
 
     /// A node that is still copying them has none.
@@ -122,12 +128,12 @@ impl Api {
         map: &cluster::Map,
     ) -> Result<(), Failure> {
         let config = self.running(map)?.config.clone();
-        let Ok(facts) = self.outside_facts().await else {
+        let Ok(roas_and_costs) = self.outside_roas_and_costs().await else {
             return Ok(());
         };
         let (rpki, igp) = (
-            rpki_of(&facts, &config, String::new()),
-            igp_of(&facts, &config, String::new(), None),
+            rpki_of(&roas_and_costs, &config, String::new()),
+            igp_of(&roas_and_costs, &config, String::new(), None),
         );
         let (validates, learns) = (config.rpki.is_some(), config.learns_igp());
         #[rustfmt::skip]
@@ -138,7 +144,7 @@ impl Api {
             (learns, "igp_routers", igp.routers.into(), "Routers that the IGP reaches, by BGP-LS"),
             (learns, "igp_prefixes", igp.prefixes as u64, "Prefixes that it reaches"),
             (learns, "igp_current", (igp.state == "current").into(), "Whether IGP costs follow BGP-LS"),
-            (true, "memory_facts_bytes", facts.bytes() as u64, "What ROAs and learned IGP costs take"),
+            (true, "memory_facts_bytes", roas_and_costs.bytes() as u64, "What ROAs and learned IGP costs take"),
         ];
         for (is_configured, name, value, help) in gauges {
             text.family(name, "gauge", help);
@@ -165,10 +171,10 @@ pub(in crate::api) async fn rpki(
         prefix.ok_or_else(|| Failure::invalid("ROAs cover only IPv4 and IPv6 unicast prefixes"))
     };
     let prefix = query.prefix.as_deref().map(prefix).transpose()?;
-    let (facts, config, writer) = api.current_facts().await?;
+    let (roas_and_costs, config, writer) = api.current_roas_and_costs().await?;
     Ok(Json(Rpki {
-        roas: prefix.map(|it| covering(&facts, it)),
-        ..rpki_of(&facts, &config, writer)
+        roas: prefix.map(|it| covering(&roas_and_costs, it)),
+        ..rpki_of(&roas_and_costs, &config, writer)
     }))
 }
 
@@ -176,21 +182,31 @@ pub(in crate::api) async fn igp(
     State(api): State<Api>,
     Query(query): Query<IgpQuery>,
 ) -> Reply<Igp> {
-    let (facts, config, writer) = api.current_facts().await?;
-    Ok(Json(igp_of(&facts, &config, writer, query.next_hop)))
+    let (roas_and_costs, config, writer) = api.current_roas_and_costs().await?;
+    Ok(Json(igp_of(
+        &roas_and_costs,
+        &config,
+        writer,
+        query.next_hop,
+    )))
 }
 
-pub(crate) fn covering(facts: &Facts, prefix: Prefix) -> Vec<Roa> {
-    Vec::from_iter(facts.covering_roas(prefix).into_iter().map(|it| Roa {
-        prefix: it.prefix.to_string(),
-        max_length: it.max_length,
-        asn: it.asn,
-    }))
+pub(crate) fn covering(roas_and_costs: &RoasAndCosts, prefix: Prefix) -> Vec<Roa> {
+    Vec::from_iter(
+        roas_and_costs
+            .covering_roas(prefix)
+            .into_iter()
+            .map(|it| Roa {
+                prefix: it.prefix.to_string(),
+                max_length: it.max_length,
+                asn: it.asn,
+            }),
+    )
 }
 
-fn rpki_of(facts: &Facts, config: &Config, writer: String) -> Rpki {
+fn rpki_of(roas_and_costs: &RoasAndCosts, config: &Config, writer: String) -> Rpki {
     let (summary, now) = (
-        facts.roa_summary().cloned().unwrap_or_default(),
+        roas_and_costs.roa_summary().cloned().unwrap_or_default(),
         unix_time().as_secs(),
     );
     let mut found = BTreeMap::from_iter(summary.caches);
@@ -211,11 +227,11 @@ fn rpki_of(facts: &Facts, config: &Config, writer: String) -> Rpki {
         _ if config.rpki.is_none() => "off",
         RoaState::Awaited => "awaited",
         RoaState::Absent => "absent",
-        RoaState::Loaded if facts.has_current_roas() => "current",
+        RoaState::Loaded if roas_and_costs.has_current_roas() => "current",
         RoaState::Loaded => "stale",
         RoaState::Expired => "expired",
     };
-    let [ipv4_roas, ipv6_roas] = facts.roa_counts();
+    let [ipv4_roas, ipv6_roas] = roas_and_costs.roa_counts();
     Rpki {
         state: state.to_owned(),
         fetched_by: summary.fetched_by.unwrap_or(writer),
@@ -228,15 +244,20 @@ fn rpki_of(facts: &Facts, config: &Config, writer: String) -> Rpki {
     }
 }
 
-fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<IpAddr>) -> Igp {
+fn igp_of(
+    roas_and_costs: &RoasAndCosts,
+    config: &Config,
+    computed_by: String,
+    next_hop: Option<IpAddr>,
+) -> Igp {
     let (summary, prefixes) = (
-        facts.cost_summary().cloned().unwrap_or_default(),
-        facts.igp_prefixes(),
+        roas_and_costs.cost_summary().cloned().unwrap_or_default(),
+        roas_and_costs.igp_prefixes(),
     );
     let partial = "a BGP-LS peer has yet to return from the restart, so it is not known which next hops the IGP reaches";
-    let reason = summary.frozen.or(facts
+    let reason = summary.frozen.or(roas_and_costs
         .cost_extent()
-        .filter(|&it| it != rib::facts::Extent::Whole)
+        .filter(|&it| it != rib::roas_and_costs::Extent::Whole)
         .map(|_| partial.to_owned()));
     let state = match (prefixes, &reason) {
         _ if !config.learns_igp() => "off",
@@ -249,10 +270,12 @@ fn igp_of(facts: &Facts, config: &Config, computed_by: String, next_hop: Option<
         name: location.name.clone(),
         router: roots.get(&location.id).copied(),
         cost: next_hop
-            .map(|it| facts.cost(location, it))
+            .map(|it| roas_and_costs.cost(location, it))
             .filter(|&it| it < u32::MAX),
     });
-    let (route, usable) = next_hop.map(|it| facts.resolve(config, it)).unzip();
+    let (route, usable) = next_hop
+        .map(|it| roas_and_costs.resolve(config, it))
+        .unzip();
     Igp {
         state: state.to_owned(),
         reason,

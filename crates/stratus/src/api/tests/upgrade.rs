@@ -2,14 +2,14 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use ::cluster::{Change, Duty, DutyStep};
+use ::cluster::{Change, ClusterMode, ClusterModeStep};
 
 use super::*;
 
 const ATTEMPT: u64 = 7;
 
-async fn step(bench: &mut Bench, step: DutyStep) {
-    let (api, change) = (bench.api(0), Change::Duty(ATTEMPT, step));
+async fn step(bench: &mut Bench, step: ClusterModeStep) {
+    let (api, change) = (bench.api(0), Change::ClusterMode(ATTEMPT, step));
     bench
         .serve(api.handle.submit(change))
         .await
@@ -20,7 +20,7 @@ async fn step(bench: &mut Bench, step: DutyStep) {
 async fn offered(nodes: usize) -> Bench {
     let mut bench = Bench::running(nodes).await;
     let last_offer = bench.status(0).map.unwrap().last_offer;
-    step(&mut bench, DutyStep::Offer(last_offer)).await;
+    step(&mut bench, ClusterModeStep::Offer(last_offer)).await;
     bench
 }
 
@@ -34,32 +34,39 @@ async fn an_offer_lasts_only_as_long_as_its_command() {
         bench.api(0).handle.clone(),
         Rc::new(Cell::new(Instant::now())),
     );
-    let duty_after = async |seconds| {
+    let cluster_mode_after = async |seconds| {
         asked_at.set(Instant::now());
         tokio::time::sleep(Duration::from_secs(seconds)).await;
-        handle.status().await.unwrap().map.unwrap().duty.clone()
+        handle
+            .status()
+            .await
+            .unwrap()
+            .map
+            .unwrap()
+            .cluster_mode
+            .clone()
     };
     let both = async {
         tokio::select! {
             () = crate::upgrade::service::watch(handle.clone(), tls, asked_at.clone(), std::sync::Arc::new(|_| ())) => unreachable!(),
-            all = async { [duty_after(40).await, duty_after(40).await, duty_after(62).await] } => all,
+            all = async { [cluster_mode_after(40).await, cluster_mode_after(40).await, cluster_mode_after(62).await] } => all,
         }
     };
-    let offered = Duty::Offered(ATTEMPT, 0);
+    let offered = ClusterMode::Offered(ATTEMPT, 0);
     assert_eq!(
         bench.serve(both).await,
-        [offered.clone(), offered, Duty::Speaking]
+        [offered.clone(), offered, ClusterMode::Speaking]
     );
 }
 
 async fn release(bench: &mut Bench) {
-    let pause = DutyStep::Pause {
+    let pause = ClusterModeStep::Pause {
         round: 0,
         longest_ms: 1000,
         settings_version: 1,
     };
     step(bench, pause).await;
-    step(bench, DutyStep::Release(0)).await;
+    step(bench, ClusterModeStep::Release(0)).await;
 }
 
 /// Bug 998.

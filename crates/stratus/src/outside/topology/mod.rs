@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use bgp::Prefix;
 use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
-use rib::facts::{CostSummary, CostTable, NO_ROUTE, Roots, columns_of};
+use rib::roas_and_costs::{CostSummary, CostTable, NO_ROUTE, Roots, columns_of};
 
 use super::link_state::{Link, Node, Origin, Record, Statement};
 

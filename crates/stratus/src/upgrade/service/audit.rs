@@ -21,7 +21,7 @@ impl Service {
 
     pub(super) async fn audited_step(&self, caller: &Stream, step: Step) -> Result<Reply> {
         let map = self.handle.status().await.map_err(failed)?.map;
-        let has_begun = map.is_some_and(|it| it.duty.attempt() == self.attempt);
+        let has_begun = map.is_some_and(|it| it.cluster_mode.attempt() == self.attempt);
         let action = match step.kind() {
             // A repeat only tries the disks.
             Kind::Offer if !has_begun => "upgrade: let another cluster copy the routes",

@@ -1,10 +1,10 @@
 //! Copying the configuration, its history and the quarantine.
 
-use cluster::{Change, Duty};
+use cluster::{Change, ClusterMode};
 use guard::{Bug, Case, Cause, Cost, Incident, Quarantine, Stage};
 use handover::{Configuration, Quarantined, Reply, Result, failed, parse, refused};
 
-use super::{Service, duty::submit};
+use super::{Service, cluster_mode::submit};
 
 const STAGES: [(Stage, &str); 4] = [
     (Stage::Parse, "parse"),
@@ -30,7 +30,8 @@ impl Service {
 
     pub(super) async fn configure(&self, theirs: Configuration, by: String) -> Result<Reply> {
         let (_, map) = self.proved().await?;
-        if !matches!(map.duty, Duty::Following(attempt, _) if attempt == self.attempt) {
+        if !matches!(map.cluster_mode, ClusterMode::Following(attempt, _) if attempt == self.attempt)
+        {
             return Err(failed("another upgrade has begun"));
         }
         let entry =

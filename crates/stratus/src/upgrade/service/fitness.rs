@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use cluster::{Duty, NodeId, slot_of};
+use cluster::{ClusterMode, NodeId, slot_of};
 use handover::{Backlog, Peers, Reply, Result, failed, parse, refused};
 use wire::Mac;
 
@@ -49,8 +49,8 @@ impl Service {
         };
         let (map, config) = self.view().await?;
         let own = config.node(&self.handle.name).map(|it| it.address.ip());
-        match &map.duty {
-            Duty::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own) => {
+        match &map.cluster_mode {
+            ClusterMode::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own) => {
                 Err(refused(lack))
             }
             _ => Ok(()),

@@ -1,8 +1,8 @@
 //! A node's answers to `stratus upgrade`. They have a thread to themselves, as a comparison takes long.
 
 mod audit;
+mod cluster_mode;
 mod configuration;
-mod duty;
 mod fitness;
 mod routes;
 mod sessions;
@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use self::duty::watch;
+pub(crate) use self::cluster_mode::watch;
 use super::channel;
 use crate::{
     handle::Handle,

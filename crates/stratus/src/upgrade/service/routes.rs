@@ -178,7 +178,7 @@ impl Service {
         }: Renumber,
     ) -> Result<Reply> {
         const SLICE: usize = 1024;
-        if self.view().await?.0.duty.speaks() {
+        if self.view().await?.0.cluster_mode.speaks() {
             return Err(failed("it is no shadow"));
         }
         let (comparer, thread) = (

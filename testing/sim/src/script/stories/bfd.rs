@@ -16,7 +16,7 @@ fn a_packet_that_a_paused_ingress_node_has_kept_does_not_end_the_peers_next_sess
     let with_bfd = |plan: &mut Plan| plan.peers[CLIENT].extras.bfd = Some(BfdFate::Shared);
     tell(3, with_bfd, |script| {
         script.world.run_for(seconds(4))?;
-        let holder = script.world.router.door_holder(CLIENT);
+        let holder = script.world.router.vip_holder(CLIENT);
         let ingress = script
             .world
             .machines

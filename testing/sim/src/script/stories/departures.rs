@@ -72,7 +72,7 @@ impl Script {
     }
 
     fn ingress_of(&self, peer: usize) -> usize {
-        let mac = self.world.router.door_holder(peer);
+        let mac = self.world.router.vip_holder(peer);
         let holder = self
             .world
             .machines
@@ -89,7 +89,7 @@ fn the_only_node_that_hears_some_peers_may_not_stop() {
         tell(hold_time(9, false), |script| {
             let node = script.ingress_of(3);
             let scope = match is_one_peer {
-                true => Scope::FlowToDoor(script.world.peers[3].profile.end()),
+                true => Scope::FlowToVip(script.world.peers[3].profile.end()),
                 false => Scope::Peers,
             };
             let others = Vec::from_iter((0..3).filter(|&it| it != node));

@@ -17,7 +17,7 @@ fn tell_of_flood(event: fn(&mut Script) -> Verdict) {
         5,
         |plan| plan.prefixes = (0..2500).map(crate::plan::prefix).collect(),
         |script| {
-            script.world.cap_cards(Some(100), false);
+            script.world.cap_nics(Some(100), false);
             for _ in 0..2 {
                 script.world.withdraw_all(FLOODER)?;
                 for some in script.world.plan.prefixes.clone().chunks(2) {

@@ -70,7 +70,7 @@ impl Script {
 #[test]
 fn large_routes_for_many_groups_hold_up_no_ack_and_no_keepalive() {
     tell(3, many_groups, |script| {
-        script.world.cap_cards(Some(30), false);
+        script.world.cap_nics(Some(30), false);
         script.world.flood(FLOODER, 160)?;
         script.watch_acks(BYSTANDER, seconds(3), millis(250))
     });
@@ -85,7 +85,7 @@ fn a_flood_of_input_holds_up_no_ack_of_its_own_slot() {
         plan.peers[flooder].flight_segments = 400;
     };
     tell(3, one_slot, |script| {
-        script.world.cap_cards(Some(20), false);
+        script.world.cap_nics(Some(20), false);
         for _ in 0..12 {
             script.world.flood(flooder, 40)?;
         }
@@ -102,7 +102,7 @@ fn a_far_node_gets_its_copies_during_a_flood() {
     tell(3, large_table, |script| {
         script.world.flood(FLOODER, 320)?;
         script.converge()?;
-        script.world.cap_cards(Some(100), false);
+        script.world.cap_nics(Some(100), false);
         script.world.links.distance = millis(20);
         let restarted = (script.owner_of(FLOODER) + 1) % 3;
         script.kill(restarted);
@@ -154,14 +154,14 @@ static RESTARTS_IN_A_FLOOD: LazyLock<Vec<String>> = LazyLock::new(|| {
 /// A known issue: see journal/bugs/bug-135-queue-taken-for-distance.md.
 #[test]
 #[should_panic = "bug 135"]
-fn a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out() {
+fn a_restart_during_a_lasting_flood_on_slow_nics_takes_no_other_node_out() {
     assert!(
         RESTARTS_IN_A_FLOOD.is_empty(),
         "bug 135: {RESTARTS_IN_A_FLOOD:#?}"
     );
 }
 
-/// The links of one card take each other's queue for distance, so the restarted node's must yield.
+/// The links of one NIC take each other's queue for distance, so the restarted node's must yield.
 #[test]
 fn it_seldom_does_and_nothing_else_goes_wrong() {
     let all = &*RESTARTS_IN_A_FLOOD;
@@ -185,7 +185,7 @@ fn restart_during_a_lasting_flood(seed: u64) -> Vec<String> {
     failures(seed, 3, crowded, |script| {
         script.world.flood(FLOODER, 2000)?;
         script.converge()?;
-        script.world.cap_cards(Some(12), false);
+        script.world.cap_nics(Some(12), false);
         script.world.checks.health.taken_out = Some(0);
         let restarted = (script.owner_of(FLOODER) + 1) % 3;
         script.kill(restarted);
@@ -201,7 +201,7 @@ fn restart_during_a_lasting_flood(seed: u64) -> Vec<String> {
             }
             world.run_for(millis(20))?;
         }
-        world.cap_cards(None, false);
+        world.cap_nics(None, false);
         world.run_for(crate::check::health::AFTERMATH)?;
         let taken_out = world.checks.health.taken_out.take();
         script.converge()?;

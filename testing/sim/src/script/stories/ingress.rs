@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::{Change, Fault};
 
-use super::{partial::many_doors, tell};
+use super::{partial::many_vips, tell};
 use crate::{
     check::{Verdict, Violation, require},
     network::defect::{Defect, Scope},
@@ -69,7 +69,7 @@ impl Script {
     }
 
     fn holder_for(&self, peer: usize) -> Option<usize> {
-        let mac = self.world.router.door_holder(peer);
+        let mac = self.world.router.vip_holder(peer);
         (self.world.machines.iter()).position(|it| Some(it.mac) == mac)
     }
 }
@@ -78,7 +78,7 @@ impl Script {
 #[test]
 fn ingress_does_not_keep_returning_to_a_deaf_port_while_the_third_node_is_drained() {
     let adjust = |plan: &mut Plan| {
-        many_doors(plan);
+        many_vips(plan);
         plan.wake_peers = false;
     };
     tell(3, adjust, |script| {

@@ -30,8 +30,8 @@ fn a_shard_that_takes_nothing_closes_the_window_of_a_peer_that_floods_it() {
             let mut choices = world.plan.prefixes.iter().filter_map(|&prefix| {
                 let id = map.shards[usize::from(rib::shard_of(prefix).0)].owner;
                 let node = world.node_of(id)?;
-                let is_door = world.router.door_holder(SOURCE) == Some(world.machines[node].mac);
-                let suits = prefix.family() == Family::Ipv4 && !is_door && !copies.contains(&id);
+                let is_vip = world.router.vip_holder(SOURCE) == Some(world.machines[node].mac);
+                let suits = prefix.family() == Family::Ipv4 && !is_vip && !copies.contains(&id);
                 suits.then_some((prefix, node))
             });
             let (prefix, stuck) = choices.next().expect("a shard on another node");

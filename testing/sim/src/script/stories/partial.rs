@@ -7,7 +7,7 @@ use crate::{
     check::{Verdict, require},
     network::{
         defect::{Defect, Scope},
-        links::{Loss, Way},
+        links::{DataPath, Loss},
         router,
     },
     plan::Plan,
@@ -179,7 +179,7 @@ fn a_leader_that_is_wrong_about_one_link_does_not_take_out_the_last_other_node()
     });
 }
 
-/// Breaks the ways that `choose` names among the leader's zone and the next two, which it gets in
+/// Breaks the paths that `choose` names among the leader's zone and the next two, which it gets in
 /// that order. Just the nodes of one zone must go, and the routes must get through before the repair.
 fn tell_of_zones(only_large: bool, choose: &[(usize, usize)]) {
     let in_zones = |plan: &mut Plan| {
@@ -191,7 +191,7 @@ fn tell_of_zones(only_large: bool, choose: &[(usize, usize)]) {
         let before = script.tenures();
         script.world.workload.pace = Some(millis(50));
         for &(from, to) in choose {
-            script.break_ways(&zones[from], &zones[to], only_large);
+            script.break_data_paths(&zones[from], &zones[to], only_large);
         }
         for source in script.world.sources() {
             script.world.flap(source)?;
@@ -234,7 +234,7 @@ fn no_node_says_settled_until_every_lane_has_connected() {
                 let [one, other] = [1, 2].map(|step| (script.leader() + step) % 3);
                 let world = &mut script.world;
                 world.links.refuse(
-                    Way {
+                    DataPath {
                         from: one,
                         to: other,
                         lane,
@@ -284,32 +284,32 @@ fn tell_of_port(outward: bool, over: usize, choose: fn(&Script) -> (usize, Scope
 }
 
 impl Script {
-    pub(super) fn door(&self) -> usize {
-        let holder = self.world.router.door_holder(0);
+    pub(super) fn vip(&self) -> usize {
+        let holder = self.world.router.vip_holder(0);
         let mut machines = self.world.machines.iter();
         (machines.position(|it| Some(it.mac) == holder)).expect("a settled cluster")
     }
 }
 
 #[test]
-fn a_door_that_hears_only_arp_or_only_small_packets_ends_no_session() {
+fn a_vip_that_hears_only_arp_or_only_small_packets_ends_no_session() {
     for over in [0, 1000] {
-        tell_of_port(false, over, |script| (script.door(), Scope::All));
+        tell_of_port(false, over, |script| (script.vip(), Scope::All));
     }
 }
 
 #[test]
-fn a_door_that_hears_all_but_the_router_ends_no_session() {
-    tell_of_port(false, 0, |it| (it.door(), Scope::With(router::MAC)));
+fn a_vip_that_hears_all_but_the_router_ends_no_session() {
+    tell_of_port(false, 0, |it| (it.vip(), Scope::With(router::MAC)));
 }
 
 #[test]
-fn a_door_that_cannot_reach_one_node_ends_no_session() {
+fn a_vip_that_cannot_reach_one_node_ends_no_session() {
     tell_of_port(true, 0, |script| {
-        let door = script.door();
+        let vip = script.vip();
         let mut owners = (0..script.world.peers.len()).map(|peer| script.owner_of(peer));
-        let owner = owners.find(|&it| it != door).expect("peers are spread");
-        (door, Scope::With(script.world.machines[owner].mac))
+        let owner = owners.find(|&it| it != vip).expect("peers are spread");
+        (vip, Scope::With(script.world.machines[owner].mac))
     });
 }
 
@@ -330,20 +330,20 @@ fn an_owner_that_loses_one_flow_keeps_that_session_through_a_standby() {
 /// A known issue: see journal/bugs/bug-81-narrow-card.md.
 #[test]
 #[should_panic(expected = "routes still take")]
-fn one_narrow_card_does_not_keep_its_clients_behind() {
-    tell_of_card(30);
+fn one_slow_nic_does_not_keep_its_clients_behind() {
+    tell_of_nic(30);
 }
 
 #[test]
-fn a_wide_card_does_not_keep_its_clients_behind() {
-    tell_of_card(10_000);
+fn a_wide_nic_does_not_keep_its_clients_behind() {
+    tell_of_nic(10_000);
 }
 
-fn tell_of_card(mbit_s: u64) {
+fn tell_of_nic(mbit_s: u64) {
     tell(5, large_table, |script| {
         let narrow = script.owner_of(script.world.peers.len() - 1);
-        let card = &mut script.world.links.cards[narrow];
-        (card.mbit_s, card.serves_peers) = (Some(mbit_s), true);
+        let nic = &mut script.world.links.nics[narrow];
+        (nic.mbit_s, nic.serves_peers) = (Some(mbit_s), true);
         let mut took = seconds(0);
         for _ in 0..4 {
             let began = script.world.now;
@@ -357,41 +357,41 @@ fn tell_of_card(mbit_s: u64) {
 }
 
 #[test]
-fn a_door_that_does_not_get_one_peers_packets_moves() {
-    tell(3, |_| {}, |script| script.lose_flow_before_its_door(0));
+fn a_vip_that_does_not_get_one_peers_packets_moves() {
+    tell(3, |_| {}, |script| script.lose_flow_before_its_vip(0));
 }
 
-/// Two for each of three nodes, and a peer for each door.
-pub(super) fn many_doors(plan: &mut Plan) {
-    plan.doors = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
-    while plan.peers.len() < plan.doors.len() {
+/// Two for each of three nodes, and a peer for each VIP.
+pub(super) fn many_vips(plan: &mut Plan) {
+    plan.vips = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
+    while plan.peers.len() < plan.vips.len() {
         let mut more = plan.peers[3];
         more.address = [198, 19, 100, plan.peers.len() as u8].into();
         plan.peers.push(more);
     }
 }
 
-/// Door 5 is its holder's second, which no probe visits. The fault outlasts the first trial.
+/// VIP 5 is its holder's second, which no probe visits. The fault outlasts the first trial.
 #[test]
-fn a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s() {
+fn a_trial_of_a_vip_is_quick_enough_for_a_hold_time_of_3_s() {
     for (has_many, is_one_flow) in [(false, false), (true, false), (true, true)] {
         let hasty = |plan: &mut Plan| {
             if has_many {
-                many_doors(plan);
+                many_vips(plan);
             }
             plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
         };
         tell(3, hasty, |script| {
             script.world.run_for(seconds(2))?;
             let peer = script.world.peers.len() - 1;
-            let holder = script.world.router.door_holder(peer);
+            let holder = script.world.router.vip_holder(peer);
             let mut machines = script.world.machines.iter();
             script.world.defect = Some(Defect {
                 nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
                 outward: false,
                 inward: true,
                 scope: match is_one_flow {
-                    true => Scope::FlowToDoor(script.world.peers[peer].profile.end()),
+                    true => Scope::FlowToVip(script.world.peers[peer].profile.end()),
                     false => Scope::Peers,
                 },
                 over: 0,
@@ -404,34 +404,34 @@ fn a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s() {
     }
 }
 
-/// The doors have only just been shared out, so the peer cannot tell which node fails it.
+/// The VIPs have only just been shared out, so the peer cannot tell which node fails it.
 #[test]
-fn a_fault_that_begins_as_doors_move_ends_no_session_with_a_hold_time_of_3_s() {
+fn a_fault_that_begins_as_vips_move_ends_no_session_with_a_hold_time_of_3_s() {
     let hasty = |plan: &mut Plan| {
-        many_doors(plan);
+        many_vips(plan);
         plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
     };
-    tell(3, hasty, |script| script.lose_flow_before_its_door(5));
+    tell(3, hasty, |script| script.lose_flow_before_its_vip(5));
 }
 
-/// A wrong accusation must be over soon, as the doors have to rest before the right one counts.
+/// A wrong accusation must be over soon, as the VIPs have to rest before the right one counts.
 #[test]
 fn a_trial_between_two_nodes_is_quick_enough_for_a_hold_time_of_3_s() {
     let hasty = |plan: &mut Plan| {
-        many_doors(plan);
+        many_vips(plan);
         plan.wake_peers = false;
         plan.prefixes = (0..600).map(crate::plan::prefix).collect();
         plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
     };
     tell(2, hasty, |script| {
         script.world.run_for(seconds(2))?;
-        let holder = script.world.router.door_holder(1);
+        let holder = script.world.router.vip_holder(1);
         let mut machines = script.world.machines.iter();
         script.world.defect = Some(Defect {
             nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
             outward: false,
             inward: true,
-            scope: Scope::FlowToDoor(script.world.peers[1].profile.end()),
+            scope: Scope::FlowToVip(script.world.peers[1].profile.end()),
             over: 1000,
             percent: 100,
         });
@@ -448,13 +448,13 @@ fn a_trial_between_two_nodes_is_quick_enough_for_a_hold_time_of_3_s() {
 #[test]
 fn so_it_is_while_another_peer_pretends() {
     let hasty = |plan: &mut Plan| {
-        many_doors(plan);
+        many_vips(plan);
         for (number, peer) in plan.peers.iter_mut().enumerate() {
             peer.hold_time = if number < 2 { 3 } else { 90 };
         }
     };
     let holder = |script: &Script, peer| {
-        let mac = script.world.router.door_holder(peer);
+        let mac = script.world.router.vip_holder(peer);
         (script.world.machines.iter()).position(|it| Some(it.mac) == mac)
     };
     for (victim, lead) in (0..2).flat_map(|peer| (0..8).map(move |it| (peer, millis(500) * it))) {
@@ -468,7 +468,7 @@ fn so_it_is_while_another_peer_pretends() {
                 nodes: Vec::from_iter(holder(script, victim)),
                 outward: false,
                 inward: true,
-                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                scope: Scope::FlowToVip(script.world.peers[victim].profile.end()),
                 over: 0,
                 percent: 100,
             });
@@ -484,20 +484,20 @@ fn so_it_is_while_another_peer_pretends() {
     }
 }
 
-/// Doors leave the faulty node while the victim waits for them to rest. Its own is not among them.
+/// VIPs leave the faulty node while the victim waits for them to rest. Its own is not among them.
 #[test]
 fn so_it_is_among_three_nodes_while_several_peers_pretend() {
-    tell_of_pretenders(3, many_doors);
+    tell_of_pretenders(3, many_vips);
 }
 
-/// A frame does not say which door it was sent to, so any of three nodes may be the faulty one.
+/// A frame does not say which VIP it was sent to, so any of three nodes may be the faulty one.
 /// A known issue: see journal/bugs/bug-196-all-nodes-accused-at-once.md.
 #[test]
 #[should_panic(expected = "lost its session")]
-fn a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once() {
+fn a_peer_is_heard_although_its_nodes_vips_go_to_two_others_at_once() {
     let with_twelve = |plan: &mut Plan| {
-        many_doors(plan);
-        plan.doors = Vec::from_iter((2..14).map(|it| [198, 18, 0, 100 + it].into()));
+        many_vips(plan);
+        plan.vips = Vec::from_iter((2..14).map(|it| [198, 18, 0, 100 + it].into()));
         plan.peers.iter_mut().for_each(|peer| peer.hold_time = 9);
     };
     for (victim, faulty) in (0..6).flat_map(|peer| [(peer, 0), (peer, 1)]) {
@@ -511,7 +511,7 @@ fn a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once() {
                 nodes: vec![faulty],
                 outward: false,
                 inward: true,
-                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                scope: Scope::FlowToVip(script.world.peers[victim].profile.end()),
                 over: 0,
                 percent: 100,
             });
@@ -525,8 +525,8 @@ fn a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once() {
 #[test]
 fn peers_that_pretend_in_two_racks_do_not_prevent_the_trial_of_the_third() {
     tell_of_pretenders(9, |plan| {
-        many_doors(plan);
-        plan.doors.clear();
+        many_vips(plan);
+        plan.vips.clear();
         (plan.routed, plan.near_rack, plan.zones) = (true, None, Some(3));
     });
 }
@@ -543,7 +543,7 @@ fn tell_of_pretenders(hold_time: u16, adjust: fn(&mut Plan)) {
         if world.plan.routed {
             return (world.fabric).next_hop(peer, world.peers[peer].profile.family(), world.now);
         }
-        let mac = world.router.door_holder(peer);
+        let mac = world.router.vip_holder(peer);
         world.machines.iter().position(|it| Some(it.mac) == mac)
     };
     for (victim, calm, lead) in [(0, 2850, 3000), (1, 2165, 3500), (0, 2836, 3600)] {
@@ -557,7 +557,7 @@ fn tell_of_pretenders(hold_time: u16, adjust: fn(&mut Plan)) {
                 nodes: Vec::from_iter(entry(script, victim)),
                 outward: false,
                 inward: true,
-                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                scope: Scope::FlowToVip(script.world.peers[victim].profile.end()),
                 over: 0,
                 percent: 100,
             });
@@ -573,12 +573,12 @@ fn tell_of_pretenders(hold_time: u16, adjust: fn(&mut Plan)) {
     }
 }
 
-/// A node returns, and takes doors and sessions over. The new owner never hears the peer.
+/// A node returns, and takes VIPs and sessions over. The new owner never hears the peer.
 #[test]
 fn a_fault_that_begins_as_sessions_move_ends_none() {
     for hold_time in [3, 9] {
         let adjust = |plan: &mut Plan| {
-            many_doors(plan);
+            many_vips(plan);
             plan.prefixes = (0..600).map(crate::plan::prefix).collect();
             (plan.peers.iter_mut()).for_each(|peer| peer.hold_time = hold_time);
         };
@@ -587,22 +587,22 @@ fn a_fault_that_begins_as_sessions_move_ends_none() {
             script.kill(owner);
             script.world.run_for(seconds(3))?;
             script.start_all()?;
-            script.lose_flow_before_its_door(2)
+            script.lose_flow_before_its_vip(2)
         });
     }
 }
 
-/// Doors are shared out evenly again after each trial, so one returns to the node that loses the flow.
+/// VIPs are shared out evenly again after each trial, so one returns to the node that loses the flow.
 #[test]
-fn a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back() {
-    tell(3, many_doors, |script| {
-        let holder = script.world.router.door_holder(5);
+fn a_peer_is_heard_again_each_time_that_one_of_many_vips_goes_back() {
+    tell(3, many_vips, |script| {
+        let holder = script.world.router.vip_holder(5);
         let mut machines = script.world.machines.iter();
         script.world.defect = Some(Defect {
             nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
             outward: false,
             inward: true,
-            scope: Scope::FlowToDoor(script.world.peers[5].profile.end()),
+            scope: Scope::FlowToVip(script.world.peers[5].profile.end()),
             over: 0,
             percent: 100,
         });
@@ -612,9 +612,9 @@ fn a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back() {
     });
 }
 
-/// The other peer is heard nowhere, and chases the door for as long as it can.
+/// The other peer is heard nowhere, and chases the VIP for as long as it can.
 #[test]
-fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard() {
+fn a_silent_peer_moves_a_vip_twice_at_most_and_keeps_no_other_from_being_heard() {
     let patient = |plan: &mut Plan| plan.peers[3].hold_time = 90;
     tell(3, patient, |script| {
         let [victim, silent] = [0, 3].map(|it| script.world.peers[it].profile.end());
@@ -625,18 +625,18 @@ fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard(
             .from;
         assert_eq!(port.ip(), silent);
         script.world.detention = Some((port, Vec::new()));
-        let mut doors = vec![script.door()];
+        let mut vips = vec![script.vip()];
         for _ in 0..300 {
             script.world.run_for(millis(100))?;
-            doors.push(script.door());
+            vips.push(script.vip());
         }
-        doors.dedup();
-        require!(doors.len() <= 3, "P6", "the door went round {doors:?}");
+        vips.dedup();
+        require!(vips.len() <= 3, "P6", "the door went round {vips:?}");
         script.world.defect = Some(Defect {
-            nodes: vec![script.door()],
+            nodes: vec![script.vip()],
             outward: false,
             inward: true,
-            scope: Scope::FlowToDoor(victim),
+            scope: Scope::FlowToVip(victim),
             over: 0,
             percent: 100,
         });
@@ -647,7 +647,7 @@ fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard(
 }
 
 #[test]
-fn a_door_that_the_router_has_never_reached_moves() {
+fn a_vip_that_the_router_has_never_reached_moves() {
     for seed in 0..3 {
         let start = |deaf: Vec<usize>| {
             let mut script = Script {
@@ -662,7 +662,7 @@ fn a_door_that_the_router_has_never_reached_moves() {
                 over: 0,
                 percent: 100,
             });
-            script.begin().map(|()| script.door())
+            script.begin().map(|()| script.vip())
         };
         let first = start(Vec::new()).unwrap_or_else(|it| panic!("{it}"));
         start(vec![first]).unwrap_or_else(|it| panic!("timing {seed}: {it}"));

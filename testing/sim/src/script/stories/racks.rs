@@ -141,7 +141,7 @@ fn a_way_in_that_loses_only_the_peers_large_packets_ends_no_session() {
         tell(nodes, adjust, |script| {
             let nodes = match is_routed {
                 true => vec![0, 3, 6],
-                false => vec![script.door()],
+                false => vec![script.vip()],
             };
             script.endure(deaf(nodes, Scope::Peers, 1000))
         });
@@ -182,7 +182,7 @@ fn a_peer_that_pretends_leaves_one_rack_a_steady_route() {
     tell(3, routed, |script| {
         let (peer, mut flaps) = (script.world.peers[3].profile.end(), [0; RACKS]);
         for _ in 0..9 {
-            script.silence(Scope::FlowToDoor(peer));
+            script.silence(Scope::FlowToVip(peer));
             script.count_flaps(millis(3500), &mut flaps)?;
             script.world.defect = None;
             script.count_flaps(millis(4000), &mut flaps)?;
@@ -225,7 +225,7 @@ fn a_deaf_zone_withdraws_within_half_a_second() {
             script.world.run_for(seconds(2))?;
             let leader = script.leader();
             let [zone, second, third] = [0, 1, 2].map(|it| script.zone(leader, further + it));
-            script.break_ways(&[second, third].concat(), &zone, false);
+            script.break_data_paths(&[second, third].concat(), &zone, false);
             script.world.run_for(millis(500))?;
             let draws = script.open_racks().contains(&(zone[0] % RACKS));
             require!(!draws, "P8", "{zone:?} still draw the peers' packets");
@@ -287,7 +287,7 @@ fn a_trial_has_helped_as_soon_as_one_node_of_the_rack_has_withdrawn() {
     tell(7, routed, |script| {
         script.world.run_for(seconds(2))?;
         let (node, mut flaps) = (script.entry(0).expect("a route"), [0; RACKS]);
-        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[0].profile.end());
         script.world.defect = Some(deaf(vec![node], flow, 0));
         script.count_flaps(seconds(14), &mut flaps)?;
         let is_away = !script.open_racks().contains(&(node % RACKS));
@@ -352,7 +352,7 @@ fn a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried() {
         script.world.run_for(seconds(2))?;
         script.world.muted.push(3);
         script.world.run_for(seconds(25))?;
-        let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[6].profile.end());
         script.world.defect = Some(deaf(vec![0], flow, 0));
         script.world.run_for(seconds(15))?;
         (script.world.defect, script.world.muted) = (None, Vec::new());
@@ -374,7 +374,7 @@ fn so_is_one_with_a_long_hold_time() {
             script.world.muted.push(3);
             script.world.run_for(seconds(32))?;
             script.world.muted.clear();
-            let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+            let flow = Scope::FlowToVip(script.world.peers[6].profile.end());
             script.world.defect = Some(deaf(vec![0], flow, 0));
             script.world.run_for(seconds(75))?;
             script.world.defect = None;
@@ -393,7 +393,7 @@ fn a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left() {
         script.pretend(3, 1)?;
         let open = script.open_racks();
         (0..RACKS).for_each(|it| flaps[it] = usize::from(!open.contains(&it)));
-        let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[6].profile.end());
         script.world.defect = Some(deaf(open, flow, 0));
         script.count_flaps(seconds(10), &mut flaps)?;
         let mut damped_at = None;
@@ -421,7 +421,7 @@ fn a_peer_that_pretends_does_not_cut_its_own_trials_short() {
             if round == 12 {
                 flaps = [0; RACKS];
             }
-            script.silence(Scope::FlowToDoor(peer));
+            script.silence(Scope::FlowToVip(peer));
             script.count_flaps(millis(3500), &mut flaps)?;
             script.world.defect = None;
             script.count_flaps(millis(4000), &mut flaps)?;
@@ -471,7 +471,7 @@ fn a_peer_that_has_had_two_racks_tried_is_helped_at_the_third() {
         script.pretend(3, 2)?;
         script.pretend(3, 1)?;
         let third = script.open_racks();
-        let flow = Scope::FlowToDoor(script.world.peers[3].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[3].profile.end());
         script.world.defect = Some(deaf(third, flow, 0));
         script.world.run_for(seconds(15))?;
         script.world.defect = None;
@@ -562,7 +562,7 @@ fn nor_a_lone_peer_whose_flow_both_others_lose() {
         script.world.run_for(seconds(25))?;
         script.world.muted.clear();
         script.world.run_for(seconds(25))?;
-        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[0].profile.end());
         script.world.second_defect = Some(deaf(vec![1, 2], flow, 0));
         script.world.run_for(seconds(25))
     });
@@ -572,7 +572,7 @@ fn nor_a_lone_peer_whose_flow_both_others_lose() {
 #[test]
 fn a_rack_without_ipv6_withdraws_again_each_time_that_two_pretenders_bring_it_back() {
     tell_without_ipv6(&[], |script| {
-        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[0].profile.end());
         script.world.second_defect = Some(deaf(vec![0], flow, 0));
         for _ in 0..3 {
             script.world.run_for(seconds(12))?;
@@ -640,7 +640,7 @@ fn a_rack_without_ipv6_comes_back_when_only_one_other_is_left() {
 #[test]
 fn a_rack_without_ipv6_is_tried_again_after_a_restart() {
     tell_without_ipv6(&[], |script| {
-        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[0].profile.end());
         script.world.second_defect = Some(deaf(vec![0], flow, 0));
         script.world.run_for(seconds(12))?;
         script.kill(0);
@@ -684,7 +684,7 @@ fn so_is_one_whose_fault_begins_as_two_racks_come_back() {
             })?;
         }
         script.world.run_for(millis(500))?;
-        let flow = Scope::FlowToDoor(script.world.peers[5].profile.end());
+        let flow = Scope::FlowToVip(script.world.peers[5].profile.end());
         script.world.defect = Some(deaf(vec![2], flow, 0));
         script.world.run_for(seconds(40))?;
         script.world.defect = None;

@@ -97,5 +97,5 @@ fn but_one_at_a_time_if_changes_keep_overtaking_them() {
         lone.answer();
         (0..2 * rib::SHARDS).for_each(|_| lone.step());
     }
-    assert_eq!(lone.decider.holdings.reading.len(), 1);
+    assert_eq!(lone.decider.shard_set.reading.len(), 1);
 }

@@ -3,7 +3,7 @@
 use bgp::{Families, Family};
 use handover::{Deadline, Result, StaleFamily, stale_family};
 
-use super::{Marker, Overtaken, Staleness, Wait};
+use super::{EndMarker, Overtaken, Staleness, Wait};
 use crate::upgrade::terms;
 
 impl Staleness {
@@ -37,8 +37,8 @@ impl Staleness {
             family: terms::number(family),
             awaited: i32::from(match awaited[family] {
                 None => stale_family::Marker::None,
-                Some(Marker::EndOfRib) => stale_family::Marker::EndOfRib,
-                Some(Marker::EndOfRefresh) => stale_family::Marker::EndOfRefresh,
+                Some(EndMarker::EndOfRib) => stale_family::Marker::EndOfRib,
+                Some(EndMarker::EndOfRefresh) => stale_family::Marker::EndOfRefresh,
             }),
             stale_below: begun[family],
             long_lived_below: long_lived_below[family],
@@ -85,8 +85,8 @@ impl Staleness {
             let family = terms::family(it.family)?;
             state.awaited[family] = match it.awaited() {
                 stale_family::Marker::None => None,
-                stale_family::Marker::EndOfRib => Some(Marker::EndOfRib),
-                stale_family::Marker::EndOfRefresh => Some(Marker::EndOfRefresh),
+                stale_family::Marker::EndOfRib => Some(EndMarker::EndOfRib),
+                stale_family::Marker::EndOfRefresh => Some(EndMarker::EndOfRefresh),
             };
             (state.begun[family], state.long_lived_below[family]) =
                 (it.stale_below, it.long_lived_below);

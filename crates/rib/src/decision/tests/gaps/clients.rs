@@ -5,15 +5,15 @@
 use bgp::{Decoder, Dialect, Families, Message, RefreshKind, message_len};
 
 use super::*;
-use crate::{ExportRules, Holds, Pace, Pins, Pulled, Recipient, UpdateGroups};
+use crate::{AdjRibOut, ExportRules, Pace, Pins, Pulled, Recipient, UpdateGroups};
 
 pub(super) struct Client {
     address: IpAddr,
     dialect: Dialect,
     groups: Arc<UpdateGroups>,
-    views: Holds,
+    views: AdjRibOut,
     /// By prefix and path id, each with whether the next marker ends it.
-    pub(super) holds: [BTreeMap<u32, (Name, bool)>; 2],
+    pub(super) adj_rib_out: [BTreeMap<u32, (Name, bool)>; 2],
     pub(super) awaits_marker: bool,
     /// The least cuts at which what it has read of each prefix can have ended.
     pub(super) explained: [Vec<Cut>; 2],
@@ -38,8 +38,8 @@ impl Client {
             address,
             dialect,
             groups: UpdateGroups::new(config, group, &dialect),
-            views: Holds::default(),
-            holds: Default::default(),
+            views: AdjRibOut::default(),
+            adj_rib_out: Default::default(),
             awaits_marker: true,
             explained: [vec![[0; SOURCES]], vec![[0; SOURCES]]],
         }
@@ -51,7 +51,7 @@ impl Client {
     }
 
     pub(super) fn names(&self, prefix: usize) -> Vec<Name> {
-        let mut names = Vec::from_iter(self.holds[prefix].values().map(|it| it.0));
+        let mut names = Vec::from_iter(self.adj_rib_out[prefix].values().map(|it| it.0));
         names.sort_unstable();
         names
     }
@@ -62,13 +62,13 @@ impl Client {
 
     /// Begins a new session, and keeps its routes until End-of-RIB (RFC 4724).
     pub(super) fn restart(&mut self) {
-        self.views = Holds::default();
+        self.views = AdjRibOut::default();
         self.mark_stale();
     }
 
     fn mark_stale(&mut self) {
         self.awaits_marker = true;
-        (self.holds.iter_mut().flatten()).for_each(|(_, (_, is_stale))| *is_stale = true);
+        (self.adj_rib_out.iter_mut().flatten()).for_each(|(_, (_, is_stale))| *is_stale = true);
     }
 }
 
@@ -142,7 +142,7 @@ impl World {
                     let tag = tag.unwrap() as usize - FIRST_TAG;
                     (tag % SOURCES, tag / SOURCES)
                 });
-                let held = self.clients[number].holds[prefix].get(&nlri.path_id);
+                let held = self.clients[number].adj_rib_out[prefix].get(&nlri.path_id);
                 if held.copied() == name.map(|it| (it, false)) {
                     return Err(Failure::Needless);
                 }
@@ -156,7 +156,7 @@ impl World {
     fn read_marker(&mut self, number: usize) -> Result<(), Failure> {
         self.clients[number].awaits_marker = false;
         for prefix in 0..2 {
-            for (id, (_, is_stale)) in self.clients[number].holds[prefix].clone() {
+            for (id, (_, is_stale)) in self.clients[number].adj_rib_out[prefix].clone() {
                 if is_stale {
                     let judged = self.judge(number, (prefix, id), None);
                     judged.map_err(|_| Failure::EarlyMarker)?;

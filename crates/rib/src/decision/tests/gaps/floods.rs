@@ -1,4 +1,4 @@
-//! Runs in which the routes of some sources are postponed, and so are often decided after their proof.
+//! Runs in which the routes of some sources are postponed, and so are often decided after their confirmation.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 

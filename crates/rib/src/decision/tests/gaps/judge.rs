@@ -37,12 +37,12 @@ impl World {
         (prefix, id): (usize, u32),
         name: Option<Name>,
     ) -> Result<(), Failure> {
-        let holds = &mut self.clients[client].holds[prefix];
+        let adj_rib_out = &mut self.clients[client].adj_rib_out[prefix];
         let held = match name {
-            Some(name) => holds.insert(id, (name, false)),
-            None => holds.remove(&id),
+            Some(name) => adj_rib_out.insert(id, (name, false)),
+            None => adj_rib_out.remove(&id),
         };
-        let (held, is_bare) = (held.map(|it| it.0), holds.is_empty());
+        let (held, is_bare) = (held.map(|it| it.0), adj_rib_out.is_empty());
         if is_bare && held.is_some_and(|held| !self.is_justified(client, prefix, held)) {
             return Err(Failure::Gap);
         }

@@ -130,7 +130,7 @@ impl Log {
     fn draw(&self, name: Prefix, rng: &mut StdRng) -> Chosen {
         let own = &mut StdRng::seed_from_u64(rng.random_range(self.variety.clone()));
         let usual = (names::prefix_in(name).bits() >> 112) as u32 % 5;
-        let home = match self.kind {
+        let bucket = match self.kind {
             Kind::Steady => usual,
             _ => *[usual, own.random_range(0..5)].choose(own).unwrap(),
         };
@@ -144,16 +144,16 @@ impl Log {
         };
         // Most routes keep one target. Some have others too, or none, or so many that the index gives up.
         let targets = |rng: &mut StdRng| match (self.kind, rng.random_range(0..12)) {
-            (_, 0..7) => vec![target(home)],
-            (_, 7..10) => vec![target(home), target(rng.random_range(5..TARGETS))],
-            (Kind::Steady, _) | (_, 10) => Vec::from_iter((home..TARGETS).map(target)),
+            (_, 0..7) => vec![target(bucket)],
+            (_, 7..10) => vec![target(bucket), target(rng.random_range(5..TARGETS))],
+            (Kind::Steady, _) | (_, 10) => Vec::from_iter((bucket..TARGETS).map(target)),
             _ => Vec::new(),
         };
         let path = |id| {
             let source = own.random_range(0..=PEERS);
             let community = *[0, 0, 0, 1, 2, 3].choose(own).unwrap();
             let attrs = Attributes {
-                as_path: AsPath::sequence([64500, 100 + home]),
+                as_path: AsPath::sequence([64500, 100 + bucket]),
                 local_pref: Some(100),
                 med: Some(own.random_range(0..2)),
                 communities: vec![if community == 3 {
@@ -226,10 +226,10 @@ impl Log {
         let mut batch = BatchWriter::default();
         batch.state_barrier(LogIndex(up_to), &Vec::from_iter(ShardId::all()));
         self.commit(Entry::Batch(batch.take()));
-        self.note_proof(up_to, |_| true);
+        self.note_confirmation(up_to, |_| true);
     }
 
-    fn note_proof(&mut self, up_to: Index, is_meant: impl Fn(ShardId) -> bool) {
+    fn note_confirmation(&mut self, up_to: Index, is_meant: impl Fn(ShardId) -> bool) {
         let head = self.head();
         let meant = (self.routes.iter_mut()).filter(|it| is_meant(names::shard_of(*it.0)));
         let standing = meant.filter_map(|(_, states)| states.last_mut());
@@ -273,6 +273,6 @@ impl Log {
         batch.confirm(&shards, LogIndex(head), rules);
         self.owners[owner].1.push(version);
         self.commit(Entry::Batch(batch.take()));
-        self.note_proof(head, |shard| owner_of(shard) == owner);
+        self.note_confirmation(head, |shard| owner_of(shard) == owner);
     }
 }

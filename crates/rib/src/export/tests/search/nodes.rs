@@ -6,7 +6,7 @@ use rand::{rngs::StdRng, seq::IndexedRandom};
 
 use super::log::{Entry, Index, Log};
 use crate::{
-    Delta, ExportRules, Exporter, Holds, LocRib, LogIndex, Merged, PolicyVersion, ShardId,
+    AdjRibOut, Delta, ExportRules, Exporter, LocRib, LogIndex, Merged, PolicyVersion, ShardId,
     export::Limits,
 };
 
@@ -81,11 +81,16 @@ impl Node {
     }
 
     /// Gets from a session's owner all that it needs to serve that session. Returns false if it would have to ask again.
-    pub(super) fn learn(&mut self, owner: &Node, holds: &Holds, piece_bytes: usize) -> bool {
+    pub(super) fn learn(
+        &mut self,
+        owner: &Node,
+        adj_rib_out: &AdjRibOut,
+        piece_bytes: usize,
+    ) -> bool {
         let mut told = crate::ToldDecisions::default();
         loop {
             told.confirm();
-            let gaps = self.table.gaps(holds.pins());
+            let gaps = self.table.gaps(adj_rib_out.pins());
             let Some(wanted) = gaps.chunk_by(|a, b| a.family == b.family).next() else {
                 break;
             };
@@ -97,22 +102,22 @@ impl Node {
                 return false;
             }
         }
-        self.learn_rules(owner, holds);
+        self.learn_rules(owner, adj_rib_out);
         true
     }
 
     /// The same, from what this node was before it skipped part of the log.
-    pub(super) fn recall(&mut self, former: &Node, holds: &Holds) {
-        for mut pin in holds.pins() {
+    pub(super) fn recall(&mut self, former: &Node, adj_rib_out: &AdjRibOut) {
+        for mut pin in adj_rib_out.pins() {
             while pin.span.start < pin.span.end {
                 pin.span.start = self.table.recall(&former.table, pin);
             }
         }
-        self.learn_rules(former, holds);
+        self.learn_rules(former, adj_rib_out);
     }
 
-    fn learn_rules(&mut self, owner: &Node, holds: &Holds) {
-        for version in holds.versions() {
+    fn learn_rules(&mut self, owner: &Node, adj_rib_out: &AdjRibOut) {
+        for version in adj_rib_out.versions() {
             if let Some(config) = owner.rules.config(version) {
                 self.rules.insert(version, Arc::clone(config));
             }
@@ -121,23 +126,23 @@ impl Node {
 }
 
 /// No later record of a journal names an earlier index or version.
-pub(super) type Floor = (LogIndex, PolicyVersion);
+pub(super) type LowWatermark = (LogIndex, PolicyVersion);
 
 /// One node's copy of a session.
 #[derive(Clone)]
 pub(super) struct Replica {
     pub(super) node: usize,
-    pub(super) holds: Holds,
-    pub(super) floor: Floor,
+    pub(super) adj_rib_out: AdjRibOut,
+    pub(super) low_watermark: LowWatermark,
     /// Records, in the form in which they cross a link.
-    pub(super) on_its_way: VecDeque<(Floor, Vec<u8>)>,
+    pub(super) on_its_way: VecDeque<(LowWatermark, Vec<u8>)>,
 }
 
 impl Replica {
     pub(super) fn follow(&mut self, records: usize) {
-        for (floor, bytes) in self.on_its_way.drain(..records.min(self.on_its_way.len())) {
-            self.floor = floor;
-            self.holds
+        for (low_watermark, bytes) in self.on_its_way.drain(..records.min(self.on_its_way.len())) {
+            self.low_watermark = low_watermark;
+            self.adj_rib_out
                 .apply(&postcard::from_bytes::<Delta>(&bytes).unwrap());
         }
     }
