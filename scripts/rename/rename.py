@@ -44,7 +44,7 @@ def translated(path: str, text: str) -> str:
     return formatted(words.new_text(moves.new_path(path), formatted(moves.new_text(path, text))))
 
 
-def translate_patch(patch: str, base: str) -> str:
+def translate_patch(patch: str, base: str, context: int) -> str:
     """Applies the patch to `base`, renames the files before and after that, and compares them again."""
     paths = sorted(set(re.findall(r"^(?:--- a|\+\+\+ b)/(\S+)", patch, re.MULTILINE)))
     result = re.split(r"^(?:diff |--- )", patch, maxsplit=1, flags=re.MULTILINE)[0]
@@ -58,7 +58,8 @@ def translate_patch(patch: str, base: str) -> str:
             after = Path(folder, path).read_text() if Path(folder, path).exists() else ""
             old, new = (translated(path, it).splitlines(keepends=True) for it in (before.get(path, ""), after))
             name = words.new_path(moves.new_path(path))
-            result += "".join(difflib.unified_diff(old, new, f"a/{name}" if old else "/dev/null", f"b/{name}" if new else "/dev/null"))
+            names = f"a/{name}" if old else "/dev/null", f"b/{name}" if new else "/dev/null"
+            result += "".join(difflib.unified_diff(old, new, *names, n=context))
     return result
 
 
@@ -70,12 +71,13 @@ def main() -> None:
     patch = commands.add_parser("patch", help="print an old patch with the new paths and names")
     patch.add_argument("file", type=Path)
     patch.add_argument("--base", default=table.LAST_OLD_COMMIT, help="a commit with the old names to which it applies")
+    patch.add_argument("--context", type=int, default=3, help="the lines around each change")
     arguments = parser.parse_args()
     if arguments.command != "patch":
         rewrite_tree(arguments.command)
         return
     try:
-        print(translate_patch(arguments.file.read_text(), arguments.base), end="")
+        print(translate_patch(arguments.file.read_text(), arguments.base, arguments.context), end="")
     except subprocess.CalledProcessError as error:
         sys.exit(f"{error.cmd[0]} failed. Does the patch apply to {arguments.base}? If not, give --base.")
 

@@ -83,7 +83,7 @@ CREATED = {
     ).replace("disk;\n", "disk;\nmod old_formats;\n"),
 }
 
-MESSAGES = "changes copy_message early_end encoded_order feed stream".split()
+MESSAGES = ["changes", "copy_message", "early_end", "encoded_order", "feed", "stream"]
 # For each file by its new name: old text -> new text, after the moves.
 MOVE_EDITS = {
     "crates/node/src/lib.rs": {
@@ -295,9 +295,9 @@ PHRASES = [
     ("crates/rib/src/decision/|" + NODE + "deciding/barrier", r"\ba hold\b(?![- ](time|down))", "an ACK pause"),
     (
         DATA_PATHS,
-        r"\b([Oo]n (its|their|the|our)|[Uu]nder|g[ia]ve[sn]?|giving|ma[kd]es?|making|[Bb]y( a)?|other|another|either"
+        (r"\b([Oo]n (its|their|the|our)|[Uu]nder|g[ia]ve[sn]?|giving|ma[kd]es?|making|[Bb]y( a)?|other|another|either"
         r"|[Ee]ach|both|any|half|that|this|same|whichever|long|f(ou|i)nds? (its|their)|in (the|no|every)|all the) ways?\b"
-        r"|\bone way\b|\bways? (in|out|round)\b|\bway to (?!a |an |the |its |peers|them|each )",
+        r"|\bone way\b|\bways? (in|out|round)\b|\bway to (?!a |an |the |its |peers|them|each )"),
         r"\g<0>",
     ),
     (PREFERRED, r"\bis at home\b", "is on its preferred node"),

@@ -92,7 +92,7 @@ def new_text(path: str, text: str) -> str:
         start, end = match.span()
         if match["name"]:
             return renamer.name(match[0], text[max(start - 60, 0) : start], text[end : end + 20])
-        if match["string"] and not text[:start].endswith("route("):
+        if match["string"]:
             return re.sub(r"(?<!\{)\{([A-Za-z_]\w*)(?=[:}])", lambda it: "{" + renamer.name(it[1]), match[0])
         if match["comment"] and not any(start in it for it in shown):
             return renamer.comment(match[0])

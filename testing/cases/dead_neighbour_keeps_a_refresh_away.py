@@ -3,7 +3,7 @@
 and its ROUTE-REFRESH goes unanswered, until `deferral_time` (180 s) is over. The cluster had no fault.
 
 Promises: B3 (a client that opens its import filter lacks the routes), G15, H8 (only an outage of the cluster defers).
-Cause (read): `Withholding::of` (sessions/slot/withholding.rs) holds End-of-RIB back for the dead router, and export
+Cause (read): `Withholding::of` (sessions/partition/withholding.rs) holds End-of-RIB back for the dead router, and export
 begins no refresh while it owes End-of-RIB.
 
 HOW=power: their kernels fall silent too, as in an outage. End-of-RIB is then due within the 30 s of P3.

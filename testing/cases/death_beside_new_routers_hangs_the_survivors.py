@@ -4,7 +4,7 @@
 A producer has long since sent an IGP of 200 routers. One change replaces `costs` by `routers`, and a node dies as the command returns.
 
 Promises: B1, G2. The fix of bug 1586 caused it.
-Cause: a shard that waits for costs decides only BGP-LS. `next_to_reconsider` (rib/src/select/reconsider.rs) takes it for a standby,
+Cause: a shard that waits for costs decides only BGP-LS. `next_to_reconsider` (rib/src/decision/reconsider.rs) takes it for a standby,
 which needs no room, but `Slice::advance` pauses its BGP-LS table for want of room, and spends nothing. So `reconsider` never returns.
 
 CONTROL=1: the node dies 5 s later.

@@ -6,7 +6,7 @@ A producer has long since sent the IGP, the line 1 - 2 - 3 - 4. Every prefix has
 is sent that node's prefixes by exit 2, and later by 3 again. HOW=location changes a location, beside `[igp]` with learned costs.
 
 Promises: G1, G3, and igp.md: "A change of `routers` takes effect together with its costs". Bugs 1421 and 1423 are listed as mended.
-Cause (read): only renewals wait for the costs (node/src/deciding/decider/holdings.rs, `awaits_costs`). A shard that is taken over
+Cause (read): only renewals wait for the costs (node/src/deciding/decider/shard_set.rs, `awaits_costs`). A shard that is taken over
 is decided by the new configuration at once.
 
 That change is refused now, so the case does as it is told, and keeps the `costs`.

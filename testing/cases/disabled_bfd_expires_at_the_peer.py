@@ -6,7 +6,7 @@ HOW=crash: all nodes crash and start again after 1 s instead, as in bug 926. BIR
 
 Promises: after BFD is disabled, its failure has no effect (H14); H7.
 Cause (read): `Session::run_bfd` (sessions/session/liveness.rs) still keeps the peer's BFD up, and says AdminDown only once the BGP
-session has ended. After a crash, `Gate::check` (steering/bfd/gate.rs) drops the packets that would get that answer.
+session has ended. After a crash, `Gate::check` (ingress/bfd/gate.rs) drops the packets that would get that answer.
 
 CONTROL=1: BFD is disabled from the start.
 """

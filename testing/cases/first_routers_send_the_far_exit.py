@@ -7,7 +7,7 @@ sent all its routes by exit 2, which has the lower router id, and seconds later 
 
 Promise: "A change of `routers` takes effect together with its costs" (docs/igp.md), and "peers receive only the
 differences" (docs/configuration.md).
-Cause: `Facts::awaits_costs_for` (crates/rib/src/facts/costs.rs) has shards wait only if some costs have been learned
+Cause: `Facts::awaits_costs_for` (crates/rib/src/roas_and_costs/costs.rs) has shards wait only if some costs have been learned
 before. They are read again with no costs at all, while the new writer distrusts the producer for a second.
 CONTROL=1 keeps the `costs` beside `routers`.
 """

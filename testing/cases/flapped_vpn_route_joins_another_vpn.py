@@ -9,7 +9,7 @@ that the client reads again, at 60 KB/s.
   HOW=newer          there are four, and the last was created after that target was added.
 
 Promises: G14 (a slow client "receives the newest state when it reads again"), B8. The README's bug 903 needs two million withdrawals.
-Cause: `place` (rib/src/select/homes.rs) takes another VPN's route for a sibling, and prefers its home to the route's former one.
+Cause: `place` (rib/src/decision/buckets.rs) takes another VPN's route for a sibling, and prefers its home to the route's former one.
 CONTROL=1: the added target is higher than their own.
 """
 

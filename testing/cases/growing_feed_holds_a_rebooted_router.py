@@ -4,7 +4,7 @@ route before End-of-RIB. The feed sends its table at once, and then one new pref
 of `deferral_time` (150 s), no other client gets BIRD's route. The cluster had no fault.
 
 Promise: H8 (only an outage of the cluster defers). The journal of bug 1157 puts a rebooted router's wait at 20 s.
-Cause (read): since that fix `Withholding::of` (sessions/slot/withholding.rs) lets a peer with Restart State wait, and
+Cause (read): since that fix `Withholding::of` (sessions/partition/withholding.rs) lets a peer with Restart State wait, and
 `partial_limit` (deciding/deferral/mod.rs) shortens the wait only for a source that is absent.
 
 CONTROL=1: the feed adds no prefix.

@@ -6,7 +6,7 @@ All nodes have a `second_address`, and the first path's switch fails at the comm
 
 Promises: D8 and U9.
 Cause: the command and the new nodes take the old nodes' addresses from the old cluster's status (`Side::refresh`, and `follow` in
-upgrade/service/duty.rs), and 0.2.0 names no second ones there. The command has them in the file of --from, and could add them.
+upgrade/service/cluster_mode.rs), and 0.2.0 names no second ones there. The command has them in the file of --from, and could add them.
 CONTROL=1 lets the switch fail right after the command has ended."""
 
 import importlib

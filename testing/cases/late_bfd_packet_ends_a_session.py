@@ -5,7 +5,7 @@ The ingress node is paused for 2 s while peers begin BFD. Their first packets, w
 address moves and BFD comes up. The node wakes and passes the old packets on, and the peers get the Cease "BFD is down".
 
 Promises: B1, H12 and H16.
-Cause: `Steering::handle_udp` in crates/node/src/steering/bfd/mod.rs passes packets on without a lease, and `FromPeer` has no
+Cause: `Steering::handle_udp` in crates/node/src/ingress/bfd/mod.rs passes packets on without a lease, and `FromPeer` has no
 tenure or age. So the owner takes a Down that later packets have overtaken.
 HOW=bird has a real BIRD. CONTROL=1: BFD is up before the fault.
 """

@@ -4,7 +4,7 @@ cluster is `settled` again. As that begins, a peer sends its first long UPDATE. 
 
 P8 promises that the peer is told to send smaller segments within 3 s, and P1 that its session stays. But it is told nothing for
 as long as nodes come and go. Its KEEPALIVEs wait behind the UPDATE, and Stratus ends the session with "hold timer expired".
-Cause: after a node has left service, `Announcer::poll_nudge` (crates/node/src/steering/announcer/mod.rs) nudges all connections
+Cause: after a node has left service, `Announcer::poll_nudge` (crates/node/src/ingress/anycast/mod.rs) nudges all connections
 every 0.2 s for 4 s. `Connection::nudge` (crates/tcp/src/connection/mod.rs) clears `black_hole`, whose first claim takes 0.6 s.
 CONTROL=1 crashes no node. WHO=0 crashes only that one. MTU=1500 leaves the other half of the trigger out."""
 

@@ -5,7 +5,7 @@ Routers switch BFD off for half a second, during which the ingress node is drain
 whose sessions have moved are said to have switched it off, and their routes stay for the hold time of 90 s.
 
 Promises: H11, H15, B3.
-Cause: `Shutdowns::note` (node/src/steering/bfd/shutdowns.rs) forgets an AdminDown only if the same node passes a later packet on.
+Cause: `Shutdowns::note` (node/src/ingress/bfd/shutdowns.rs) forgets an AdminDown only if the same node passes a later packet on.
 For 5 s, `repeat_admin_downs` sends it to each new owner, which `note_admin_down` believes although BFD has come up since.
 
 CONTROL=1: the node is drained 6 s before they switch BFD off.

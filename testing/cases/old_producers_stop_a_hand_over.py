@@ -4,7 +4,7 @@ restarted, as for a new release, and is to take over. Its costs count as partial
 
 Promises: K9, and docs/upgrade.md: a cluster that still awaits IGP costs is not ready.
 Cause: `costs::run` (outside/costs.rs) loads the `producers` that a silent cluster saved when it last spoke, and `wanted_facts`
-(node/src/worker/facts.rs) takes partial costs for current ones.
+(node/src/worker/roas_and_costs.rs) takes partial costs for current ones.
 
 CONTROL=1: the new producer has the old one's address.
 """

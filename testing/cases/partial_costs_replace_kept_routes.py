@@ -4,7 +4,7 @@ has the paths that it kept, by the nearest exit in the second area, replaced by 
 
 Promises: K11, and docs/igp.md: "After a cluster restart, peers with graceful restart also wait for the learned costs".
 Cause: `Deferral::review` (node/src/deciding/deferral/mod.rs) lets routes go after 15 s, with no costs or with partial ones.
-Under those, `Reach::cost` (rib/src/facts/costs.rs) ranks the missing area's next hops last.
+Under those, `Reach::cost` (rib/src/roas_and_costs/costs.rs) ranks the missing area's next hops last.
 
 CONTROL=1: the producers return after 2 s and 10 s.
 """

@@ -5,7 +5,7 @@ Each says AdminDown for one detection time, as RFC 5880 section 6.8.16 asks, and
 paused node's socket. It wakes and passes them on in good time, but the owners discard them, and later send "BFD is down".
 
 Promises: B1, H16, and bfd.md: a peer that signals AdminDown keeps its BGP session.
-Cause: `FromPeer` in crates/node/src/steering/bfd/mod.rs takes only Up from a node that is suspended or out of service.
+Cause: `FromPeer` in crates/node/src/ingress/bfd/mod.rs takes only Up from a node that is suspended or out of service.
 OWN=1 judges the paused node's own sessions in place of the others'. CONTROL=1: no node pauses.
 """
 

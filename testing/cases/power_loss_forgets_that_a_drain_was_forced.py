@@ -2,7 +2,7 @@
 """A node is drained with `--force`, so by the manual it never takes work back. After a loss of power it does, as the last resort.
 
 Promise: O3, and "unless its drain was forced" of docs/operating.md.
-Cause: `Record` (cluster/src/safety/record.rs) saves which nodes are drained, but not `drain_is_forced`.
+Cause: `Record` (cluster/src/storage/record.rs) saves which nodes are drained, but not `drain_is_forced`.
 CONTROL=1: there is no loss of power."""
 
 from disks import *

@@ -2,7 +2,7 @@
 """The sole survivor of a recovery was drained. It serves, but step 7 of the runbook, adding nodes, is refused with the advice to use `node remove --force`.
 
 Promises: O16, O7.
-Cause: `check_nodes` (cluster/src/safety/state/submissions.rs) counts no drained node, also if that does all the work, and has one text for additions and removals.
+Cause: `check_nodes` (cluster/src/raft/state/submissions.rs) counts no drained node, also if that does all the work, and has one text for additions and removals.
 CONTROL=1: the survivor was not drained."""
 
 from disks import *

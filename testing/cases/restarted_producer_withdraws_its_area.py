@@ -3,7 +3,7 @@
 and begins its table 3 s later. Meanwhile the routes of the area's living PEs are withdrawn, and `show igp` calls the costs current.
 
 Promises: K11 (the last costs stay while a feed is restarting or loading, until its End-of-RIB), K9.
-Cause: `review_deferral` (sessions/slot/deferral.rs) counts a session as a producer only once it has a BGP-LS route.
+Cause: `review_deferral` (sessions/partition/deferral.rs) counts a session as a producer only once it has a BGP-LS route.
 
 CONTROL=1: the bit is set.
 """

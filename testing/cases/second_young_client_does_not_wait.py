@@ -3,7 +3,7 @@
 other, which sets Restart State as a young FRR does. It is sent End-of-RIB at once, with no route. The source is back 2 s after it.
 
 Promises: H7, and graceful-restart.md, by which End-of-RIB waits 20 to 24 s, "counted from each one's return".
-Cause (read): `Withholding::of` (sessions/slot/withholding.rs) releases every peer with Restart State in the stage
+Cause (read): `Withholding::of` (sessions/partition/withholding.rs) releases every peer with Restart State in the stage
 `AwaitingRestartingPeers`. That stage is one for all, and begins by `Outages::longest_wait`, the first client's time.
 
 AFTER_S=19: it returns before that stage, and waits only for the rest of the first client's time.

@@ -6,7 +6,7 @@ announces, and when TCP has acknowledged that, PE 1 withdraws. All these routes 
 60 KB/s has no route for seconds, but only if some other client has stopped reading.
 
 Promises: G14 (a slow client does not affect others), F5, B8. It is bug 1410 again.
-Cause: `place` (rib/src/select/homes.rs) prefers the tombstone that the stalled client pins to a live sibling in the usual home.
+Cause: `place` (rib/src/decision/buckets.rs) prefers the tombstone that the stalled client pins to a live sibling in the usual home.
 CONTROL=1: the other client reads.
 """
 

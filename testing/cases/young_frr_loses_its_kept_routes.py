@@ -3,7 +3,7 @@
 gateway it returns before the source, is sent End-of-RIB at once, and drops the route that it had kept.
 
 Promise: H7, as for bug 928.
-Cause: FRR sets Restart State in every OPEN for a while after its start. `Withholding::of` (sessions/slot/withholding.rs) takes that
+Cause: FRR sets Restart State in every OPEN for a while after its start. `Withholding::of` (sessions/partition/withholding.rs) takes that
 for a restart of the peer's own, and does not let it wait (bug 1151).
 
 PRESERVE=1: FRR has `preserve-fw-state`, which does not help. CONTROL=1: FRR has run for 130 s first.

@@ -2,7 +2,7 @@
 //!
 //! Those that decide how soon a failure is noticed derive from the two settings in [`Timing`]. The
 //! others are fixed, because they follow from how long work takes and not from the network. No
-//! promise depends on a setting: `safety::lease` asserts its relations for the whole range of both.
+//! promise depends on a setting: `raft::lease` asserts its relations for the whole range of both.
 
 pub(crate) mod clock;
 

@@ -2,9 +2,9 @@
 //!
 //! | step | on the old cluster | on the new |
 //! | --- | --- | --- |
-//! | copy the Adj-RIBs-In | `sessions/slot/outgoing` | `sessions/slot/incoming` |
+//! | copy the Adj-RIBs-In | `sessions/partition/outgoing` | `sessions/partition/incoming` |
 //! | compare what peers are sent | `comparison` | `comparison` |
-//! | move the sessions | `sessions/slot/outgoing`, `exporting/backlog` | `sessions/slot/incoming` |
+//! | move the sessions | `sessions/partition/outgoing`, `exporting/backlog` | `sessions/partition/incoming` |
 //!
 //! `terms` and `sessions/session/portable` translate to and from the format. The runtime calls all this
 //! between two steps of a worker, and does the waiting.

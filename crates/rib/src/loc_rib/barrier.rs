@@ -1,7 +1,7 @@
 //! How far each shard's decisions have passed the withdraw barrier (I8).
 //!
 //! A decision that still stands has passed once it is known to be that of a state which the peers really
-//! had (`select/confirmation.rs`). A mark says nothing of the decisions below it that have been replaced.
+//! had (`decision/confirmation.rs`). A mark says nothing of the decisions below it that have been replaced.
 //! Shards' owners say so in the log, a few dozen bytes for all their shards.
 
 use crate::{LogIndex, SHARDS, ShardId};

@@ -1,4 +1,4 @@
-//! Which shards postpone the routes of floods. `select/postponed.rs` has their side.
+//! Which shards postpone the routes of floods. `decision/postponed.rs` has their side.
 
 use crate::{LogIndex, SHARDS, ShardId};
 

@@ -1,4 +1,4 @@
-//! The table by itself. `select/tests/gaps` judges it with real shards and a real exporter.
+//! The table by itself. `decision/tests/gaps` judges it with real shards and a real exporter.
 
 mod accounts;
 mod confirmations;
