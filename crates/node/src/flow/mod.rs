@@ -2,6 +2,7 @@
 
 pub(crate) mod ack_pause;
 pub(crate) mod copying;
-pub(crate) mod export_rate;
+pub(crate) mod export_debt;
+pub(crate) mod first_load;
 pub(crate) mod pacing;
 pub(crate) mod pause_schedule;

@@ -21,6 +21,7 @@ use wire::{GatewayState, Mac};
 
 use crate::directory::{Allowance, Listing};
 use crate::flow::ack_pause::Held;
+use crate::flow::export_debt::Samples;
 use crate::flow::pacing::{ByWork, PacingToken, Passed, Work};
 use crate::messages::copy_message::CopyMessage;
 use crate::messages::early_end::EarlyEnd;
@@ -126,6 +127,8 @@ pub(crate) enum ToSessions {
     Distance(std::time::Duration),
     /// A pacing token waits until the group has sent the Loc-RIB up to here.
     AwaitExport(LogIndex),
+    /// Deciding measures the export debt.
+    SampleBacklogs,
     /// The nodes whose feed takes no more.
     FullFeeds(Vec<NodeId>),
     Probed {
@@ -174,6 +177,10 @@ pub(crate) enum ToDeciding {
     PacingToken {
         group: usize,
         pacing_token: PacingToken,
+    },
+    Samples {
+        group: usize,
+        samples: Samples,
     },
     Exported {
         group: usize,
@@ -238,6 +245,8 @@ pub(crate) enum ToExporting {
     PinnedViews(usize, Box<PinnedViews>),
     /// What routes take of the node's memory, without the sessions' output.
     RoutesBytes(usize),
+    /// Whether the first load is being decided, and sessions wait for that.
+    HoldBack(bool),
     /// A joiner's question about old values, or a donor's answer.
     Past(CopyMessage),
 }
@@ -460,6 +469,7 @@ impl ToDeciding {
             | ToDeciding::Ended(_)
             | ToDeciding::PacingToken { .. }
             | ToDeciding::Exported { .. }
+            | ToDeciding::Samples { .. }
             | ToDeciding::Checkpoint { .. } => (0, true),
         }
     }

@@ -109,6 +109,8 @@ pub(super) struct Rounds<F: TableFormat> {
     pub(super) round: Round<F>,
     /// As [`Shards::pace_floods`] last said.
     pub(super) is_flooded: bool,
+    /// As [`Shards::prolong_gathering`] last said.
+    is_prolonged: bool,
     /// The calls of [`Shards::cool`] since the round began.
     pub(super) age: u32,
     /// Its age when it stopped gathering.
@@ -168,7 +170,8 @@ impl<F: TableFormat> PathTable<F> {
             };
             can_gather = true;
         }
-        let gathers = is_flooded && can_gather && rounds.age < GATHERING_COOLS;
+        let has_time = rounds.age < GATHERING_COOLS || rounds.is_prolonged;
+        let gathers = is_flooded && can_gather && has_time;
         match rounds.stage {
             // The floods had only paused.
             Stage::Proving(..) | Stage::Releasing(_) if gathers => rounds.stage = Stage::Gathering,
@@ -286,11 +289,23 @@ impl Shards {
         (self.tables.ipv6).pace_floods(is_flooded, &tables.ipv6, index);
     }
 
-    /// Has each shard postpone about so many routes of a family at most.
+    /// Has each shard postpone about so many routes at most, of both families together.
     pub fn limit_postponed(&mut self, routes: usize) {
-        let most = Some(routes.clamp(LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES));
-        self.tables.ipv4.dirty_queue.most_postponed = most;
-        self.tables.ipv6.dirty_queue.most_postponed = most;
+        let postponed = [self.tables.ipv4.postponed(), self.tables.ipv6.postponed()];
+        let held = self.tables.ipv4.shards.iter().flatten();
+        let shards = held.filter(|shard| shard.is_deciding()).count().max(1);
+        let [beside_ipv4, beside_ipv6] = postponed.map(|other| {
+            let left = routes.saturating_sub(other / shards);
+            Some(left.clamp(LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES))
+        });
+        self.tables.ipv4.dirty_queue.most_postponed = beside_ipv6;
+        self.tables.ipv6.dirty_queue.most_postponed = beside_ipv4;
+    }
+
+    /// While this holds, a round gathers for as long as floods keep coming.
+    pub fn prolong_gathering(&mut self, is_prolonged: bool) {
+        self.tables.ipv4.rounds.is_prolonged = is_prolonged;
+        self.tables.ipv6.rounds.is_prolonged = is_prolonged;
     }
 
     /// Whether floods are being gathered, or have yet to be decided.

@@ -13,6 +13,7 @@ use rib::SessionId;
 use super::Slots;
 use super::owner::Stage;
 use crate::clock::TICK;
+use crate::flow::export_debt::{SAMPLED_PEERS, Samples};
 use crate::flow::pacing::{ByWork, LONGEST_EXPORT_WAIT, PacingToken, Passed, Work};
 use crate::sessions::session::Session;
 
@@ -90,6 +91,28 @@ impl Slots {
             awaited.push_back((now, index));
         }
         self.pacing.lately.push_back((now, index));
+    }
+
+    /// The peers whose backlogs stand for all. They stay the same from one tick to the next.
+    pub(crate) fn sample_backlogs(&self) -> Samples {
+        let mut sessions =
+            Vec::from_iter(self.sessions().filter(|session| session.is_sent_unicast()));
+        let count = sessions.len();
+        sessions.retain(|session| session.sets_export_debt());
+        let has_first_table = sessions
+            .iter()
+            .any(|session| !session.adj_rib_out().has_first_table());
+        // Ids rise with time, and a crowd that connects together often has one policy.
+        let order = |session: &&Session| session.replica.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if sessions.len() > SAMPLED_PEERS {
+            sessions.select_nth_unstable_by_key(SAMPLED_PEERS, order);
+            sessions.truncate(SAMPLED_PEERS);
+        }
+        Samples {
+            sessions: count,
+            has_first_table,
+            peers: sessions.into_iter().map(Session::sample_backlog).collect(),
+        }
     }
 
     /// The newest awaited indexes that have been sent, if that is news. A quarter of the sessions may
