@@ -36,3 +36,35 @@ The order that should work: give `Slots` an output enum of its own, which the wo
 
 One is kept, in `bgp`. `Family` leads to each codec, and each codec names `Family` and `Verdict`. Keeping the enum apart from the table would make a new family edit two lists.
 The script does not look inside a top-level module.
+
+## The renaming
+
+The sections above use the old names. After d59bd05d, one commit moved modules and a second gave identifiers the field's terms, since readers know BGP, TCP and Raft but not our glossary.
+[`scripts/rename/table.py`](../scripts/rename/table.py) has every move and word.
+
+- **`node`** has `ingress` (was `steering`), `sessions/partition` (was `sessions/slot`), `flow`, `messages` and `restart`.
+- **`cluster`** has `raft`, `membership`, `storage`, `health`, `election`, `placement` and `model` for `safety` and `speed`. The old `health.rs` is `faults.rs`.
+- **`rib`** has `decision` for `select`. The old `decision.rs` is `selection.rs`.
+
+Some moves would have made a circle of imports, and were left:
+
+| stays | because |
+| --- | --- |
+| `node/budget.rs`, not in `memory` | `view` imports it, and `memory` imports `view` |
+| `deciding/deferral` and `partition/{deferral,withholding}.rs`, not in `restart` | they import their stages. So far `restart` has only `senders.rs` |
+| `deciding/pacing_tokens.rs`, not in `flow` | it imports the decider and the bus |
+| `cluster/election.rs`, not in `raft` | it imports `local`, which imports `raft` |
+| the layout and placement in `raft/state` | the replicated state calls them |
+
+`rib/limits.rs` is not split. Some words stay too: "way" in idioms and "hold" as a verb; "prove" and "accuse"; the RFCs' End-of-RIB marker; "rival" for a competing node or connection;
+the events' `Facts`; all of `tcp`; the names in `handover.proto`; "door" in the lab and the rig; and all string literals, and comments that users see.
+`Facts` holds both ROAs and IGP costs, so it became `RoasAndCosts` and not two types. "Bucket" already meant a hash table's in two files that also had homes, where that is now a "cell".
+
+What was checked, against d59bd05d:
+
+- 32 seeds of the simulator gave the same traces at `info`, and the same counts of events. Two differ in a variant's printed name.
+- The configuration's schema, the OpenAPI description, the metrics' names and the manual pages are the same.
+- Every field and variant that derives `serde` or `clap` was compared before and after. Seven names reach TOML or JSON, and have `serde(rename)`; the others go only through postcard, which has no names.
+  One was nearly missed: `Stamp::founded` travels in the links' hello, which is JSON.
+
+Names that `Debug` prints in the log have changed with their types.
