@@ -18,6 +18,8 @@ use crate::file::{At, File, Names};
 
 /// The memory for all chains that have variables, whatever the budget.
 const MOST_COPIED_BYTES: usize = 64 << 20;
+/// The memory for the indexes of all chains' terms. Further chains try their terms in turn.
+const MOST_INDEX_BYTES: usize = 32 << 20;
 const LONGEST_CHAIN: usize = 64;
 /// A chain's expressions that take more steps than these for a character may take only so many together.
 /// The index does not help, as one path can have an AS for each of them.
@@ -53,6 +55,7 @@ pub(crate) struct Policies<'a> {
     /// Without the expressions.
     bytes: usize,
     copied_bytes: usize,
+    index_bytes: usize,
     /// It gives up once it has made more.
     most_bytes: usize,
 }
@@ -73,6 +76,7 @@ impl<'a> Policies<'a> {
             instances: BTreeMap::new(),
             chains: BTreeMap::new(),
             copied_bytes: 0,
+            index_bytes: 0,
             most_bytes,
         };
         for (name, written) in &file.policy {
@@ -180,7 +184,7 @@ impl<'a> Policies<'a> {
             terms.push(term);
         }
         let default = policies.last().and_then(|it| it.written.default);
-        let policy = Policy::new(chain.clone(), terms, default.unwrap_or(Verdict::Reject));
+        let mut policy = Policy::new(chain.clone(), terms, default.unwrap_or(Verdict::Reject));
         let index_bytes = policy.index.as_ref().map_or(0, |it| it.bytes());
         self.charge(
             size_of::<Policy>() + size_of_val(&*policy.terms) + index_bytes,
@@ -196,6 +200,10 @@ impl<'a> Policies<'a> {
             "the peers' own copies of the terms that have variables would take over 64 MiB",
             "move long lists into named sets, and use `first_as` in place of expressions with variables",
         )?;
+        let room_bytes = (MOST_INDEX_BYTES - self.index_bytes).min(self.most_bytes - self.bytes());
+        let index_bytes = policy.index_terms(room_bytes);
+        self.index_bytes += index_bytes;
+        self.bytes += index_bytes;
         Ok(Arc::clone(
             self.chains.entry(key).or_insert(Arc::new(policy)),
         ))

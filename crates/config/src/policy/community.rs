@@ -77,6 +77,13 @@ fn from_extended([header, global, local]: Parts) -> u64 {
 pub(crate) struct Community(Kind, Parts);
 
 impl Community {
+    /// A route distinguisher is laid out like the route target that is spelt the same.
+    #[inline]
+    pub(super) fn of_rd(RouteDistinguisher(rd): RouteDistinguisher) -> Option<Community> {
+        let (kind, body) = (rd >> 48, rd << 16 >> 16);
+        (kind <= 2).then(|| Community(Kind::Extended, extended(kind << 56 | 2 << 48 | body)))
+    }
+
     pub(super) fn mark(self) -> Mark {
         Mark::of_community(self.1)
     }
@@ -291,10 +298,8 @@ impl CommunitySet {
         size_of::<CommunitySet>() + self.0.iter().map(bytes).sum::<usize>()
     }
 
-    /// A route distinguisher is laid out like the route target that is spelt the same.
-    pub(crate) fn has_rd(&self, RouteDistinguisher(rd): RouteDistinguisher) -> bool {
-        let (kind, body) = (rd >> 48, rd << 16 >> 16);
-        kind <= 2 && self.0[Kind::Extended as usize].contains(extended(kind << 56 | 2 << 48 | body))
+    pub(crate) fn has_rd(&self, rd: RouteDistinguisher) -> bool {
+        Community::of_rd(rd).is_some_and(|it| self.0[Kind::Extended as usize].contains(it.1))
     }
 
     pub(crate) fn is_in(&self, attrs: &Attributes) -> bool {

@@ -44,6 +44,14 @@ impl Mark {
         (block(addresses.start())..=block(addresses.end())).map(move |it| Mark(kind << 62 | it))
     }
 
+    /// That of the block whose addresses have the first `length` of these bits.
+    #[inline]
+    pub(super) fn of_block(family: Family, bits: u128, length: u8) -> Mark {
+        let block = (bits.unbounded_shr(u128::BITS - u32::from(length))).to_le_bytes();
+        let seed = u64::from(length) << 1 | u64::from(family == Family::Ipv4);
+        Mark(xxhash_rust::xxh3::xxh3_64_with_seed(&block, seed))
+    }
+
     /// That of a route's prefix.
     #[inline]
     pub fn of_destination(to: Destination) -> Option<Mark> {

@@ -37,12 +37,16 @@ pub(super) struct Streak {
 }
 
 impl Streak {
+    #[inline]
+    pub(super) fn restart_at(&mut self, number: usize) {
+        (self.start, self.tried) = (number, 0);
+    }
+
     /// Takes note of a term that the run has tried.
     #[inline]
     pub(super) fn note(&mut self, number: usize, is_miss: bool, longest: &mut Misses) {
         if !is_miss {
-            (self.start, self.tried) = (number + 1, 0);
-            return;
+            return self.restart_at(number + 1);
         }
         self.tried += 1;
         if self.tried >= LEAST_MISSES && number + 1 - self.start > longest.terms().len() {

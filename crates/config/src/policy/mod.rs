@@ -23,6 +23,10 @@ mod prefix_set;
 mod search;
 mod sets;
 mod term;
+mod term_index;
+#[cfg(test)]
+mod term_index_tests;
+mod term_set;
 mod variables;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -42,10 +46,12 @@ pub use marks::Mark;
 pub use misses::Misses;
 use misses::{LEAST_MISSES, Streak};
 pub use names::Chain;
-use path_index::{Candidates, PathIndex};
+use path_index::PathIndex;
 pub use search::Search;
 use term::{Condition, Edit, Scope, Term};
 pub use term::{DEFAULT_LOCAL_PREF, Destination};
+use term_index::{Effort, TermIndex};
+use term_set::TermSet;
 pub(crate) use variables::Vars;
 
 /// The attributes that some term has set, even if only to what they were.
@@ -67,16 +73,17 @@ pub struct Policy {
     filter: Filter,
     terms: Arc<[Arc<Term>]>,
     index: Option<Arc<PathIndex>>,
+    term_index: Option<Arc<TermIndex>>,
     marks: OnceLock<Option<Vec<Mark>>>,
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
     validates: bool,
     has_many_expressions: bool,
-    /// How often its conditions go through a route's attributes, at worst.
-    readings: usize,
-    /// For how many plain terms its terms count.
-    weight: usize,
+    /// That of all its terms.
+    effort: Effort,
+    /// That of finding a destination's class, at worst.
+    class_effort: Effort,
     fingerprint: u64,
 }
 
@@ -87,6 +94,7 @@ impl Policy {
             _ => default == Verdict::Reject || term.edits.is_empty(),
         });
         let expressions = Vec::from_iter(terms.iter().map(|it| it.expression()));
+        let effort = (terms.iter()).fold(Effort::default(), |sum, it| sum + Effort::of(it));
         Policy {
             chain,
             index: PathIndex::new(&expressions).map(Arc::new),
@@ -94,8 +102,9 @@ impl Policy {
             is_selective: terms.iter().any(|it| it.is_selective()),
             validates: terms.iter().any(|it| it.validates()),
             has_many_expressions: expressions.iter().flatten().count() >= LEAST_MISSES,
-            readings: terms.iter().map(|it| it.readings()).sum(),
-            weight: terms.iter().map(|it| it.weight()).sum(),
+            term_index: None,
+            effort,
+            class_effort: effort,
             fingerprint: crate::fingerprint(&(
                 Vec::from_iter(terms.iter().map(|it| it.fingerprint)),
                 default,
@@ -105,6 +114,16 @@ impl Policy {
             terms: terms.into(),
             default,
         }
+    }
+
+    /// Gives it an index of its terms, if that is of use and fits into `room_bytes`. Returns what that takes.
+    fn index_terms(&mut self, room_bytes: usize) -> usize {
+        let index = (room_bytes > 0).then(|| TermIndex::new(&self.terms));
+        let Some(index) = index.flatten().filter(|it| it.bytes() <= room_bytes) else {
+            return 0;
+        };
+        self.class_effort = index.effort_of_class();
+        self.term_index.insert(Arc::new(index)).bytes()
     }
 
     /// This policy as the import policy of a group that has `filter`.
@@ -119,6 +138,7 @@ impl Policy {
             chain: self.chain.clone(),
             terms: self.terms.clone(),
             index: self.index.clone(),
+            term_index: self.term_index.clone(),
             marks: OnceLock::new(),
             ..*self
         })
@@ -223,14 +243,14 @@ impl Policy {
 
     /// The terms that `path` does not rule out. Without an index, that is all of them.
     #[inline]
-    fn candidates(&self, path: &AsPath, text: &mut Text) -> Option<Candidates> {
+    fn candidates(&self, path: &AsPath, text: &mut Text) -> Option<TermSet> {
         let index = self.index.as_ref()?;
         guard::progress();
         Some(index.candidates(Expression::spelt(path, text)))
     }
 
     #[inline]
-    fn next_term(&self, from: usize, among: Option<&Candidates>) -> Option<(usize, &Term)> {
+    fn next_term(&self, from: usize, among: Option<&TermSet>) -> Option<(usize, &Term)> {
         let number = among.map_or(Some(from), |it| it.next(from))?;
         Some((number, self.terms.get(number)?))
     }
@@ -266,10 +286,20 @@ impl Policy {
         let mut path = Text::new();
         let (mut next, mut candidates) = (0, self.candidates(&attrs.as_path, &mut path));
         let (mut misses, mut streak) = (Some(misses), Streak::default());
+        let index = self.term_index.as_deref();
+        let mut marked = index.map(|it| it.candidates(to, peer, attrs));
         while let Some((number, term)) = self.next_term(next, candidates.as_ref()) {
             if let Some(end) = misses.as_ref().and_then(|it| it.skip(number)) {
                 next = end;
                 continue;
+            }
+            if let Some(marked) = &marked {
+                next = marked.next(number).unwrap_or(self.terms.len());
+                if next > number {
+                    // Another route with this path may match the terms in between.
+                    streak.restart_at(next);
+                    continue;
+                }
             }
             next = number + 1;
             let fails = |it: &&Condition| match (it, found.get(number)) {
@@ -292,6 +322,9 @@ impl Policy {
             }
             if let Some(verdict) = term.verdict {
                 return (verdict, has_set);
+            }
+            if let Some((index, marked)) = index.zip(marked.as_mut()) {
+                index.follow_edits(&term.edits, own_asn, marked);
             }
             if term.edits.iter().any(|it| matches!(it, Edit::Prepend(_))) {
                 (path, found, misses) = Default::default();
@@ -347,10 +380,10 @@ impl Policy {
     /// How often its conditions go through a route's attributes, at worst.
     #[inline]
     pub fn readings(&self) -> usize {
-        self.readings
+        self.effort.readings
     }
 
-    /// How many terms a route may have to be held against.
+    /// How many terms it has.
     pub fn term_count(&self) -> usize {
         self.terms.len()
     }
@@ -358,18 +391,38 @@ impl Policy {
     /// What finding a destination's class costs, as so many bytes read.
     #[inline]
     pub fn cost_of_class(&self) -> usize {
-        4 * self.weight
+        4 * self.class_effort.weight
     }
 
     /// What a run over attributes of this length costs at worst, as so many bytes read.
     #[inline]
     pub fn cost_of_run(&self, bytes: usize) -> usize {
-        self.cost_of_class() + bytes * (1 + self.readings)
+        let effort = self.effort_of_run(bytes);
+        4 * effort.weight + bytes * (1 + effort.readings)
+    }
+
+    #[inline]
+    fn effort_of_run(&self, bytes: usize) -> Effort {
+        (self.term_index.as_ref()).map_or(self.effort, |it| it.effort_of_run(bytes))
+    }
+
+    /// How many terms a destination may have to be held against.
+    #[inline]
+    pub fn terms_for_destination(&self) -> usize {
+        self.class_effort.terms
+    }
+
+    /// How many terms attributes of this length may have to be held against, and how often those go through them.
+    #[inline]
+    pub fn terms_for_attributes(&self, bytes: usize) -> (usize, usize) {
+        let effort = self.effort_of_run(bytes);
+        (effort.terms, effort.readings)
     }
 
     /// The same for each byte of a peer's UPDATEs, in which a destination takes about four.
     pub fn cost_of_byte(&self) -> usize {
-        self.cost_of_run(4) / 4
+        let longest = self.effort_of_run(u16::MAX.into());
+        longest.weight.max(self.class_effort.weight) + 1 + longest.readings
     }
 
     /// About the most bytes that it can add to a route's attributes.
@@ -415,22 +468,36 @@ impl Policy {
 
     /// Destinations of one family and class get the same result, given the same attributes and peer.
     pub fn class(&self, to: Destination) -> u64 {
-        // One bit for each test while there are bits left, and a hash after that.
-        let with = |class: u64, position: u64| match position {
-            ..64 => class | 1 << position,
-            // As a seed, the position would cancel out against some of those bits.
-            _ => xxhash_rust::xxh3::xxh3_64([class, position].map(u64::to_le_bytes).as_flattened()),
-        };
-        let (mut class, mut next) = (0, 1);
-        for term in self.terms.iter().filter(|term| term.is_selective()) {
-            let position = next;
-            next += 1 + term.inner_scopes.len() as u64;
-            if !term.covers(to) {
-                continue;
+        match &self.term_index {
+            Some(index) => self.class_among(index.selective_for(to).into_numbers(), to),
+            None => {
+                let is_selective = |&number: &usize| self.terms[number].is_selective();
+                self.class_among((0..self.terms.len()).filter(is_selective), to)
             }
-            let inner = (position + 1..).zip(&term.inner_scopes);
+        }
+    }
+
+    #[inline]
+    fn class_among(&self, numbers: impl Iterator<Item = usize>, to: Destination) -> u64 {
+        // One bit for each test while there are bits left, and a hash from then on.
+        let mut is_hashed = false;
+        let mut with = |class: u64, position: u64| {
+            is_hashed |= position >= 64;
+            // As a seed, the position would cancel out against some of those bits.
+            let both = [class, position].map(u64::to_le_bytes);
+            match is_hashed {
+                false => class | 1 << position,
+                true => xxhash_rust::xxh3::xxh3_64(both.as_flattened()),
+            }
+        };
+        // The scopes inside a term's conditions are numbered after all terms, in the order in which they come up.
+        let (mut class, mut next_inner) = (0, self.terms.len() as u64);
+        for number in numbers.filter(|&number| self.terms[number].covers(to)) {
+            let term = &self.terms[number];
+            let inner = (next_inner..).zip(&term.inner_scopes);
+            next_inner += term.inner_scopes.len() as u64;
             let held = inner.filter(|(_, scope)| scope.holds(to)).map(|it| it.0);
-            class = held.fold(with(class, position), with);
+            class = held.fold(with(class, number as u64), &mut with);
             if term.conditions.is_empty() && term.verdict.is_some() {
                 break;
             }
@@ -444,7 +511,13 @@ impl Policy {
             Verdict::Reject if !term.conditions.is_empty() => None,
             verdict => term.covers(to).then_some(verdict),
         };
-        self.terms.iter().find_map(decisive).unwrap_or(self.default) == Verdict::Accept
+        let verdict = match &self.term_index {
+            Some(index) => {
+                (index.decisive_for(to).into_numbers()).find_map(|it| decisive(&self.terms[it]))
+            }
+            None => self.terms.iter().find_map(decisive),
+        };
+        verdict.unwrap_or(self.default) == Verdict::Accept
     }
 
     /// Equal for policies that are written alike, whatever their names, and on every node.

@@ -15,6 +15,7 @@ use regex_syntax::hir::{Class, Hir, HirKind, Look, Repetition};
 
 use super::as_path::{Expression, Text};
 use super::automaton::Automaton;
+use super::term_set::TermSet;
 
 /// Fewer expressions than this are simply tried in turn.
 const LEAST_EXPRESSIONS: usize = 16;
@@ -34,7 +35,7 @@ pub(super) struct PathIndex {
     words: AhoCorasick,
     /// The terms that are listed under each word, and those that are under none.
     listed: Vec<Vec<usize>>,
-    unlisted: Candidates,
+    unlisted: TermSet,
     rests: Vec<Rest>,
 }
 
@@ -53,10 +54,6 @@ struct Rests {
     counts: hashbrown::HashMap<u64, usize, foldhash::fast::FixedState>,
 }
 
-/// A bit for each term.
-#[derive(Clone, Debug)]
-pub(super) struct Candidates(Vec<u64>);
-
 impl PathIndex {
     /// Takes each term's expression, if it has one.
     pub(super) fn new(terms: &[Option<&Expression>]) -> Option<PathIndex> {
@@ -64,7 +61,7 @@ impl PathIndex {
             return None;
         }
         let mut lists = Lists::default();
-        let mut unlisted = Candidates(vec![0; terms.len().div_ceil(64)]);
+        let mut unlisted = TermSet::new(terms.len());
         let mut rests = Rests::default();
         for (number, expression) in terms.iter().enumerate() {
             let words = expression.and_then(Expression::syntax).and_then(|syntax| {
@@ -101,7 +98,7 @@ impl PathIndex {
     }
 
     /// No other term has an expression that matches this text of a path.
-    pub(super) fn candidates(&self, text: &[u8]) -> Candidates {
+    pub(super) fn candidates(&self, text: &[u8]) -> TermSet {
         let mut marked = Text::from_slice(b"^ ");
         marked.extend(text.iter().chain(b" $").map(plain));
         marked.dedup_by(|a, b| (*a, *b) == (b' ', b' '));
@@ -142,22 +139,6 @@ impl Rests {
             terms: vec![number],
         });
         true
-    }
-}
-
-impl Candidates {
-    fn insert(&mut self, number: usize) {
-        self.0[number / 64] |= 1 << (number % 64);
-    }
-
-    /// The first from `number` on.
-    pub(super) fn next(&self, mut number: usize) -> Option<usize> {
-        loop {
-            match self.0.get(number / 64)? >> (number % 64) {
-                0 => number = (number / 64 + 1) * 64,
-                bits => return Some(number + bits.trailing_zeros() as usize),
-            }
-        }
     }
 }
 

@@ -5,6 +5,8 @@
 //! every length that is allowed there. A lookup finds one stretch and tests one bit, however the
 //! entries nest. A table indexed by the leading bits narrows the search to a few stretches.
 
+use std::ops::RangeInclusive;
+
 use bgp::{Family, Prefix};
 use serde::Serialize;
 
@@ -48,6 +50,11 @@ impl PrefixSet {
 
     /// Those of all its members, some more than once.
     pub(super) fn marks(&self) -> impl Iterator<Item = Mark> {
+        (self.stretches()).flat_map(|(family, addresses)| Mark::of_blocks(family, addresses))
+    }
+
+    /// Every member begins in one of these.
+    pub(super) fn stretches(&self) -> impl Iterator<Item = (Family, RangeInclusive<u128>)> {
         [(Family::Ipv4, &self.ipv4), (Family::Ipv6, &self.ipv6)]
             .into_iter()
             .flat_map(|(family, it)| {
@@ -62,7 +69,7 @@ impl PrefixSet {
                     .filter(|(stretch, _)| stretch.1 != 0);
                 let allowed = allowed.map(|(stretch, last)| stretch.0..=last);
                 let all = allowed.chain(it.default_route.then_some(0..=0));
-                all.flat_map(move |addresses| Mark::of_blocks(family, addresses))
+                all.map(move |addresses| (family, addresses))
             })
     }
 
