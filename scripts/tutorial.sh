@@ -10,7 +10,9 @@ if [ "${1:-}" != --inside ]; then
     cd "$folder"
     PATH=$repository/target/release:$PATH timeout -s KILL 240 \
         unshare --user --map-root-user --net --pid --fork --kill-child \
-        "$repository/scripts/tutorial.sh" --inside || { tail -n 30 ./*.log; exit 1; }
+        "$repository/scripts/tutorial.sh" --inside 2>&1 | tee steps.txt
+    # The cause comes last, where it is seen.
+    [ "${PIPESTATUS[0]}" = 0 ] || { tail -n 20 ./*.log steps.txt; exit 1; }
     exit
 fi
 
@@ -294,7 +296,8 @@ while_the_switch_drops() {
 the_doctor_finds_what_would_make_a_failover_fail() {
     while_the_switch_drops input 'arp saddr ip 198.18.0.1 arp daddr ip 198.18.0.1' '198.18.0.1 does not move to it'
     while_the_switch_drops forward 'ether type 0x88b5' 'EtherType 0x88b5 do not get from n. to n.'
-    while_the_switch_drops forward 'ip saddr 198.19.0.0/16' "peer's source address does not get"
+    # Dropping the routers' KEEPALIVEs too would move the ingress address, which `doctor` reports for 20 s each time.
+    while_the_switch_drops forward 'ip saddr 198.19.0.0/16 ip length > 1000' "peer's source address does not get"
     await '^0$' bash -c 'stratus doctor; echo $?'
     cat >astray.toml <<'END'
 router = { asn = 65000, router_id = "198.19.0.1", addresses = ["198.19.0.1"] }
