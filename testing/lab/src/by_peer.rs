@@ -50,8 +50,16 @@ struct Placement {
     owner: Option<String>,
 }
 
+/// Asks the cluster which node owns each peer's session.
+pub(crate) fn owners(rig: &Rig) -> Result<HashMap<IpAddr, String>> {
+    let Peers { peers } = serde_json::from_str(&rig.request("GET", "/v1/peers")?)?;
+    let owned = peers
+        .into_iter()
+        .filter_map(|it| Some((it.address, it.owner?)));
+    Ok(owned.collect())
+}
+
 impl ByPeer {
-    /// Asks the cluster who owns these peers' sessions.
     pub(crate) fn new(
         rig: &Rig,
         start_us: u64,
@@ -59,11 +67,9 @@ impl ByPeer {
         ends: impl Iterator<Item = (IpAddr, PeerEnd)>,
     ) -> Result<Self> {
         let Cluster { leader } = serde_json::from_str(&rig.request("GET", "/v1/cluster")?)?;
-        let Peers { peers } = serde_json::from_str(&rig.request("GET", "/v1/peers")?)?;
-        let mut owners: HashMap<_, _> =
-            peers.into_iter().map(|it| (it.address, it.owner)).collect();
+        let mut owners = owners(rig)?;
         let served = |(address, end)| Served {
-            owner: owners.remove(&address).flatten(),
+            owner: owners.remove(&address),
             end,
         };
         Ok(Self {

@@ -207,6 +207,9 @@ pub(crate) struct Propagation {
     /// Over other peers' changes to other routes, due while something large went on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) bystander_p99_ms: Option<f64>,
+    /// Over the clients of the nodes that did not stall, where others did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) other_nodes_p99_ms: Option<f64>,
     /// The slowest sample, where changes due before the end of an outage are timed from then.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) max_after_outage_ms: Option<f64>,
@@ -362,6 +365,7 @@ impl fmt::Display for Remarks<'_> {
         let extras = [
             ("fault p99", timed(|it| it.fault_p99_ms), " ms"),
             ("bystander p99", timed(|it| it.bystander_p99_ms), " ms"),
+            ("other nodes' p99", timed(|it| it.other_nodes_p99_ms), " ms"),
             ("disturbance", phase.disturbance_s, " s"),
             ("after outage", timed(|it| it.max_after_outage_ms), " ms"),
             ("prompt clients", phase.prompt_clients_s, " s"),

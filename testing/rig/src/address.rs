@@ -65,6 +65,7 @@ pub(crate) fn gateway(service: IpAddr) -> IpAddr {
     }
 }
 
-pub(crate) fn node_name(node: usize) -> String {
+/// A node's name in the configuration.
+pub fn node_name(node: usize) -> String {
     format!("n{node}")
 }

@@ -9,9 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::ptrace;
 use nix::sys::signal::Signal;
-use nix::sys::wait::{WaitPidFlag, waitpid};
 
 use crate::address::node_name;
 use crate::network::{Drops, segment_port};
@@ -72,16 +70,6 @@ impl Rig {
             FaultKind::Heal => self.heal(),
         }?;
         Ok(Applied { at, nodes })
-    }
-
-    /// Stops one thread of a node for `span`, as a debugger would, while the others run on.
-    pub fn stop_thread(&self, node: usize, name: &str, span: Duration) -> Result<()> {
-        let id = self.node(node).thread(name)?;
-        ptrace::seize(id, ptrace::Options::empty()).context("cannot trace the node")?;
-        ptrace::interrupt(id)?;
-        waitpid(id, Some(WaitPidFlag::__WALL))?;
-        thread::sleep(span);
-        Ok(ptrace::detach(id, None)?)
     }
 
     /// The nodes that cuts keep from hearing a majority, themselves included.

@@ -27,13 +27,14 @@ mod racks;
 mod rig;
 mod site;
 mod speaker;
+mod stall;
 mod sys;
 mod target;
 mod upgrade;
 mod wires;
 
 pub use address::{
-    API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_address, segment_mac,
+    API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_address, node_name, segment_mac,
 };
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, NodeRef};
@@ -45,6 +46,7 @@ pub use racks::{FabricOption, frr_with_bfd};
 pub use rig::{Layout, Plan, Rig};
 pub use site::{Credentials, Site};
 pub use speaker::{Action, Group, Peer, Policy, Relation, Role, Speaker, Term};
+pub use stall::Stalls;
 pub use target::{Target, frr_command, set_threads, stratus, threads};
 pub use upgrade::Mishap;
 pub use wires::RelayCounters;

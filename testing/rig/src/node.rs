@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -100,16 +100,18 @@ impl Node {
         }
     }
 
-    /// The thread of this name, in the running process.
-    pub(crate) fn thread(&self, name: &str) -> Result<Pid> {
+    /// The running process's threads whose names are wanted. There is at least one.
+    pub(crate) fn threads(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Pid>> {
         let process = self.process.as_ref().context("the node is not running")?;
+        let mut ids = Vec::new();
         for task in fs::read_dir(format!("/proc/{}/task", process.id()))? {
             let task = task?;
-            if fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name) {
-                return Ok(Pid::from_raw(task.file_name().to_string_lossy().parse()?));
+            if fs::read_to_string(task.path().join("comm")).is_ok_and(|it| is_wanted(it.trim())) {
+                ids.push(Pid::from_raw(task.file_name().to_string_lossy().parse()?));
             }
         }
-        bail!("the node has no thread called {name}")
+        ensure!(!ids.is_empty(), "the node has no thread of that name");
+        Ok(ids)
     }
 
     /// A process that has had SIGTERM may serve on for long.

@@ -391,6 +391,7 @@ fn a_window_holds_only_the_changes_that_were_due_in_it() {
         faults_us: vec![5_000..15_000, 15_000..25_000, 40_000..50_000],
         disturbance_us: Some(0..15_000),
         outage_end_us: Some(100_000),
+        ..Windows::default()
     };
     let timing = story().timing_in(&windows);
     assert_near(timing.p999_ms, 100.0);
@@ -400,6 +401,20 @@ fn a_window_holds_only_the_changes_that_were_due_in_it() {
 
     let timing = story().timing();
     assert_eq!([timing.fault_p99_ms, timing.bystander_p99_ms], [None, None]);
+}
+
+#[test]
+fn the_clients_of_nodes_that_did_not_stall_are_also_timed_apart() {
+    let story = three_versions()
+        .hears(CLIENT, &[(12, 1), (22, 2), (32, 3)])
+        .hears(OTHER_CLIENT, &[(19, 1), (29, 2), (39, 3)]);
+    let windows = Windows {
+        spared_peers: [story.world.peers[usize::from(CLIENT)].address.into()].into(),
+        ..Windows::default()
+    };
+    let timing = story.timing_in(&windows);
+    assert_near(timing.p99_ms, 9.0);
+    assert_near(timing.other_nodes_p99_ms.unwrap(), 2.0);
 }
 
 /// A new session with ADD-PATH is told these versions under these ids. `A` has had 0 and has 3, `B` has the second best, 1, and `C` has 2.

@@ -3,6 +3,7 @@
 //! A phase is a list of steps at given times. It ends when every peer holds the right table, and is
 //! judged before the next begins.
 
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -188,6 +189,16 @@ pub(super) enum Action {
         node: String,
         seconds: f64,
     },
+    /// On some nodes, named as in a fault, each thread stalls at random for up to `longest_ms`, `percent` of
+    /// the time. `threads` has the beginnings of their names, by default of those that carry routes or packets.
+    Stall {
+        nodes: String,
+        longest_ms: u64,
+        percent: NonZeroU8,
+        seconds: f64,
+        #[serde(default = "data_threads")]
+        threads: Vec<String>,
+    },
     /// From now on, all that a node sends shares one link of this speed, with a queue this long.
     Cap {
         mbit_s: u64,
@@ -243,6 +254,12 @@ pub(super) enum Action {
 
 fn default_hold_time() -> u16 {
     9
+}
+
+fn data_threads() -> Vec<String> {
+    ["worker", "encoder", "sender", "forwarder"]
+        .map(String::from)
+        .into()
 }
 
 fn once() -> usize {

@@ -22,6 +22,7 @@ impl Run {
             faults_us: failures_us.map(since_start).map(around).collect(),
             disturbance_us: disturbance_us(current, evidence),
             outage_end_us: (current.phase.outage).then(|| since_start(self.faults.healed_us)),
+            spared_peers: self.faults.spared_peers.clone(),
         }
     }
 }

@@ -174,6 +174,7 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
             | Action::Chaos { .. }
             | Action::Cap { .. }
             | Action::Starve { .. }
+            | Action::Stall { .. }
             | Action::StickWorker { .. }
             | Action::Configure
             | Action::Collect
