@@ -4,18 +4,19 @@
 use std::time::{Duration, Instant};
 
 use cluster::NodeId;
-use rib::{LocRib, SHARDS, Shards};
+use rib::{Gathering, LocRib, Shards};
 
 use crate::bus::{Address, Bus};
-use crate::flow::export_debt::{ExportDebt, Level, Samples};
+use crate::flow::export_debt::{Account, ExportDebt, Level, Samples};
 use crate::flow::first_load::{FirstLoad, Sizes};
+use crate::flow::pacing::LONGEST_EXPORT_WAIT;
 use crate::mesh::Mesh;
 use crate::messages::feed::Feed;
 use crate::messages::{ToExporting, ToSessions};
 use crate::view::View;
 
 /// The debt is measured until no pacing token has come, and no round has been under way, for this long.
-const MEASURED_FOR: Duration = Duration::from_secs(1);
+const MEASURED_FOR: Duration = LONGEST_EXPORT_WAIT.saturating_mul(2);
 
 /// What a pacing token of bulk work waits for, once its routes are in the Loc-RIB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +27,6 @@ pub(super) enum Gate {
     LevelPeers,
     /// Also the peers that have fallen behind by our fault, so that they catch up.
     AllPeers,
-    /// The debt must fall first. A flood then comes in as fast as it goes out.
-    Debt,
 }
 
 pub(super) struct Floods {
@@ -35,6 +34,10 @@ pub(super) struct Floods {
     first_load: FirstLoad,
     measured_until: Option<Instant>,
     gate: Gate,
+    /// This node's, as the others last heard it.
+    told: Account,
+    /// Export has time for no more routes, so floods get no credit. They then come in as fast as they go out.
+    is_full: bool,
 }
 
 impl Floods {
@@ -44,6 +47,8 @@ impl Floods {
             first_load: FirstLoad::default(),
             measured_until: None,
             gate: Gate::AllPeers,
+            told: Account::default(),
+            is_full: false,
         }
     }
 
@@ -64,56 +69,84 @@ impl Floods {
         }
     }
 
+    pub(super) fn follow(&mut self, view: &View, old: &View, mesh: &mut Mesh) {
+        let goes_on = |node| view.map.tenure(node) == old.map.tenure(node);
+        self.debt
+            .keep_accounts(|node| goes_on(node) && goes_on(view.me));
+        for node in view
+            .map
+            .in_service()
+            .filter(|&node| !goes_on(node) || !goes_on(view.me))
+        {
+            mesh.send(node, &Feed::Debt(self.told));
+        }
+    }
+
     pub(super) fn handle_samples(
         &mut self,
         samples: (usize, Samples),
         table: &LocRib,
-        (view, mesh): (&View, &mut Mesh),
         now: Instant,
     ) {
         if self.measured_until.is_some() {
-            let room = self.debt.room();
             (self.debt).handle_samples(samples, table, self.first_load.holds_export(), now);
-            // The shards fill their least room within a tick.
-            if self.debt.room() / 2 > room {
-                self.tell_room(view, mesh);
-            }
         }
     }
 
-    fn tell_room(&self, view: &View, mesh: &mut Mesh) {
-        let room = Feed::ExportRoom(self.debt.room());
-        (view.map.in_service()).for_each(|node| _ = mesh.send(node, &room));
+    pub(super) fn handle_account(&mut self, node: NodeId, account: Account) {
+        self.debt.handle_account(node, account);
     }
 
-    pub(super) fn handle_room(
+    /// Returns how the shards are to gather.
+    pub(super) fn step(
         &mut self,
-        (node, routes): (NodeId, usize),
-        shards: &mut Shards,
+        shards: &Shards,
         view: &View,
-    ) {
-        self.debt.handle_room(node, routes);
-        self.limit(shards, view);
+        mesh: &mut Mesh,
+        now: Instant,
+    ) -> Gathering {
+        let own = Account {
+            room: self.debt.room(),
+            ..self.told
+        };
+        self.tell(own, view, mesh);
+        let total = self.debt.total(view.map.in_service());
+        // The others' counts are a tick old, in which a flood can fill the least room several times.
+        let postponed = (total.postponed).max(shards.postponed() * view.map.in_service().count());
+        // Each new start costs a round a barrier.
+        self.is_full = postponed >= total.room - total.room / 4 * usize::from(self.is_full);
+        Gathering {
+            is_full: self.is_full,
+            is_prolonged: self.first_load.gathered_for(now).is_some(),
+            takes_all: self.first_load.takes_all(now),
+        }
     }
 
-    fn limit(&self, shards: &mut Shards, view: &View) {
-        shards.limit_postponed(self.debt.least_room(view.map.in_service()) / SHARDS);
+    fn tell(&mut self, account: Account, view: &View, mesh: &mut Mesh) {
+        if account.is_news(self.told) {
+            self.told = account;
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::Debt(account)));
+        }
     }
 
     pub(super) fn tick(
         &mut self,
-        (shards, table): (&mut Shards, &LocRib),
+        (shards, table): (&Shards, &LocRib),
         view: &View,
         mesh: &mut Mesh,
         bus: &mut Bus,
         now: Instant,
     ) {
-        let has_round = table.postponed_since().is_some();
-        let postponed = match has_round {
-            true => shards.postponed() * view.map.in_service().count(),
-            false => 0,
+        let own = Account {
+            room: self.debt.room(),
+            postponed: shards.postponed(),
         };
-        let level = self.debt.level(postponed);
+        self.tell(own, view, mesh);
+        let postponed = self.debt.total(view.map.in_service()).postponed;
+        let (level, has_round) = (
+            self.debt.level(postponed),
+            table.postponed_since().is_some(),
+        );
         let was_holding = self.first_load.holds_export();
         if !table.is_ready() {
             self.first_load.skip();
@@ -133,35 +166,40 @@ impl Floods {
         if is_holding != was_holding {
             bus.tell_exporting(ToExporting::HoldBack(is_holding));
         }
-        if has_round || self.first_load.gathered_for(now).is_some() || is_holding {
-            self.measured_until = Some(now + MEASURED_FOR);
-        }
-        if self.measured_until.take_if(|until| *until <= now).is_some() {
-            self.debt.forget();
-        }
-        if self.measured_until.is_some() {
-            for group in 0..bus.threads.groups() {
-                if bus.has_room(Address::Sessions(group)) {
-                    bus.tell_group(group, ToSessions::SampleBacklogs);
-                }
-            }
-        }
-        if has_round {
-            self.tell_room(view, mesh);
-        }
-        self.limit(shards, view);
         let sends_tables = self.debt.has_first_tables() || self.first_load.is_under_way();
         self.gate = if is_holding {
             Gate::Open
-        } else if self.debt.stops_floods(postponed) {
-            Gate::Debt
-        } else if sends_tables && level <= Level::High {
+        } else if sends_tables && level != Level::Unknown {
             Gate::LevelPeers
         } else {
             Gate::AllPeers
         };
+        if has_round || is_holding || self.first_load.gathered_for(now).is_some() {
+            self.measured_until = Some(now + MEASURED_FOR);
+        }
+        self.measure(bus, now);
         if self.measured_until.is_some() {
-            tracing::debug!(routes = table.unicast_len(), postponed, paths = shards.path_count(), room = self.debt.room(), ?level, gate = ?self.gate, "export debt");
+            let (routes, gate) = (table.unicast_len(), self.gate);
+            tracing::debug!(
+                routes,
+                postponed,
+                own.room,
+                self.is_full,
+                ?level,
+                ?gate,
+                "export debt"
+            );
+        }
+    }
+
+    fn measure(&mut self, bus: &mut Bus, now: Instant) {
+        if self.measured_until.take_if(|until| *until <= now).is_some() {
+            self.debt.forget();
+        }
+        for group in (0..bus.threads.groups()).filter(|_| self.measured_until.is_some()) {
+            if bus.has_room(Address::Sessions(group)) {
+                bus.tell_group(group, ToSessions::SampleBacklogs);
+            }
         }
     }
 }

@@ -6,20 +6,19 @@
 //! What a route costs depends on the clients, their policies and the links, so it is measured. While bulk work is
 //! about, each group of sessions reports a few of its prompt peers at every tick, and this node counts the routes
 //! that those lack. Only time in which they lacked many counts, so an idle exporter does not look slow.
-//! A flood's first routes pass before the shards can postpone any, which gives each flood a measurement of its own.
+//! The rate is forgotten with each flood. Until the next has shown it, the shards gather only [`LEAST_ROOM`].
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use cluster::NodeId;
 use rib::{AdjRibOut, LocRib, SessionId};
+use serde::{Deserialize, Serialize};
 
 /// The rest of P3's 30 s is for errors of measurement.
 const MOST_DEBT: Duration = Duration::from_secs(20);
 /// So many routes are allowed whatever has been measured. They take 16 s at 4,000 a second.
 const LEAST_ROOM: usize = 1 << 16;
-/// Peers that lack no more than this hold up no flood, however much is postponed.
-const FEW_ROUTES: f64 = 16_384.0;
 /// A tick in which peers lacked fewer routes shows the demand, and not the capacity.
 const BUSY_ROUTES: f64 = 1024.0;
 /// The rate is that of about so much busy time.
@@ -63,8 +62,34 @@ pub(crate) enum Level {
 
 pub(crate) struct ExportDebt {
     groups: Vec<Meter>,
-    /// The [`ExportDebt::room`] of each node, as it last said.
-    rooms: BTreeMap<NodeId, usize>,
+    /// As each node last said.
+    accounts: BTreeMap<NodeId, Account>,
+}
+
+/// What one node tells all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// How many routes all shards together may postpone, for its clients to have them in time.
+    pub(crate) room: usize,
+    /// How many its own shards postpone.
+    pub(crate) postponed: usize,
+}
+
+impl Default for Account {
+    fn default() -> Account {
+        Account {
+            room: LEAST_ROOM,
+            postponed: 0,
+        }
+    }
+}
+
+impl Account {
+    /// Whether it differs enough from what the others were `told`.
+    pub(crate) fn is_news(self, told: Account) -> bool {
+        let differs = |a: usize, b: usize| a.abs_diff(b) > a.min(b) / 16;
+        differs(self.room, told.room) || differs(self.postponed, told.postponed)
+    }
 }
 
 /// One group of sessions.
@@ -108,13 +133,13 @@ impl ExportDebt {
     pub(crate) fn new(groups: usize) -> ExportDebt {
         ExportDebt {
             groups: (0..groups).map(|_| Meter::default()).collect(),
-            rooms: BTreeMap::new(),
+            accounts: BTreeMap::new(),
         }
     }
 
     /// The next flood may meet other clients and policies.
     pub(crate) fn forget(&mut self) {
-        *self = ExportDebt::new(self.groups.len());
+        self.groups.fill_with(Meter::default);
     }
 
     /// Time in which export `is_held` back says nothing of its rate.
@@ -129,8 +154,13 @@ impl ExportDebt {
         self.groups[group].take(samples, lacking, is_held, now);
     }
 
-    pub(crate) fn handle_room(&mut self, node: NodeId, routes: usize) {
-        self.rooms.insert(node, routes);
+    pub(crate) fn handle_account(&mut self, node: NodeId, account: Account) {
+        self.accounts.insert(node, account);
+    }
+
+    /// A node that has not been in service all along begins with the default account.
+    pub(crate) fn keep_accounts(&mut self, goes_on: impl Fn(NodeId) -> bool) {
+        self.accounts.retain(|&node, _| goes_on(node));
     }
 
     /// How many routes all shards together may postpone, as far as this node's clients are concerned.
@@ -139,24 +169,20 @@ impl ExportDebt {
         rooms.min().unwrap_or(usize::MAX)
     }
 
-    /// The same for the clients of all these nodes.
-    pub(crate) fn least_room(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
-        let rooms = nodes.map(|node| self.rooms.get(&node).copied().unwrap_or(LEAST_ROOM));
-        rooms.min().unwrap_or(LEAST_ROOM)
+    /// The least room of these nodes, and what they postpone together.
+    pub(crate) fn total(&self, nodes: impl Iterator<Item = NodeId>) -> Account {
+        let accounts = nodes.map(|node| self.accounts.get(&node).copied().unwrap_or_default());
+        let total = accounts.reduce(|a, b| Account {
+            room: a.room.min(b.room),
+            postponed: a.postponed + b.postponed,
+        });
+        total.unwrap_or_default()
     }
 
     /// All shards together have about so many routes `postponed`.
     pub(crate) fn level(&self, postponed: usize) -> Level {
         let levels = self.groups.iter().map(|meter| meter.level(postponed));
         levels.max().unwrap_or(Level::Low)
-    }
-
-    /// Whether that makes a flood wait. The postponed routes alone do not, as the shards take no more than fits.
-    pub(crate) fn stops_floods(&self, postponed: usize) -> bool {
-        (self.groups.iter()).any(|meter| {
-            meter.worst.is_some_and(|debt| debt.lacking > FEW_ROUTES)
-                && meter.level(postponed) == Level::Over
-        })
     }
 
     pub(crate) fn sessions(&self) -> usize {
@@ -210,7 +236,8 @@ impl Meter {
     }
 
     fn room(&self) -> usize {
-        self.worst.map_or(LEAST_ROOM, |debt| debt.room() as usize)
+        let least = |debt: Debt| if debt.is_settled { 0 } else { LEAST_ROOM };
+        (self.worst).map_or(LEAST_ROOM, |debt| (debt.room() as usize).max(least(debt)))
     }
 
     fn level(&self, postponed: usize) -> Level {

@@ -20,10 +20,9 @@ const STAGNATION: Duration = Duration::from_secs(1);
 const LONGEST: Duration = Duration::from_secs(20);
 /// Export waits so much longer for the round to be decided.
 const LONGEST_DECIDING: Duration = Duration::from_secs(5);
-/// Routes that come in no flood are still being loaded while so many appear in so long.
-const MORE_ROUTES: usize = 512;
+/// Input without a flood's label is gathered while they grow in every such period.
 const PAUSE: Duration = Duration::from_millis(200);
-/// A node with fewer sessions gains little by holding export back, and loses the overlap.
+/// With fewer sessions a node gains little from their sharing. It then delays no change but those of floods.
 const CROWD: usize = 32;
 
 /// What a node sees at a tick.
@@ -44,6 +43,7 @@ pub(crate) struct Sizes {
 #[derive(Default)]
 pub(crate) struct FirstLoad {
     stage: Stage,
+    has_crowd: bool,
     holds_export: bool,
 }
 
@@ -61,9 +61,9 @@ enum Stage {
 #[derive(Clone, Copy)]
 struct Loading {
     began: Instant,
-    /// Each count when it had last grown enough, and that time.
-    paths: (usize, Instant),
-    routes: (usize, Instant),
+    /// Their number when it had last grown enough, and that time.
+    paths: usize,
+    grew_at: Instant,
     gathered_until: Instant,
 }
 
@@ -90,6 +90,11 @@ impl FirstLoad {
         }
     }
 
+    /// Whether all unicast input is gathered, as it has been adding paths.
+    pub(crate) fn takes_all(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Loading(load) if self.has_crowd && now < load.grew_at + PAUSE)
+    }
+
     pub(crate) fn holds_export(&self) -> bool {
         self.holds_export
     }
@@ -109,8 +114,9 @@ impl FirstLoad {
         };
         // Export that has had to begin goes on for a while, as each start scatters the clients' views.
         let most_debt = [Level::Low, Level::High][usize::from(self.holds_export)];
+        self.has_crowd = sizes.sessions >= CROWD;
         self.holds_export = matches!(self.stage, Stage::Loading(_))
-            && sizes.sessions >= CROWD
+            && self.has_crowd
             && debt <= most_debt
             // The debt counts only unicast routes.
             && sizes.other_routes < LOAD_ROUTES;
@@ -121,22 +127,19 @@ impl Loading {
     fn new(sizes: Sizes, now: Instant) -> Loading {
         Loading {
             began: now,
-            paths: (sizes.paths, now),
-            routes: (sizes.routes, now),
+            paths: sizes.paths,
+            grew_at: now,
             gathered_until: now + STAGNATION,
         }
     }
 
     /// None once the load has been decided.
     fn follow(mut self, sizes: Sizes, now: Instant) -> Option<Loading> {
-        if now < self.gathered_until && sizes.paths > self.paths.0 + self.paths.0 / GROWTH {
-            self.paths = (sizes.paths, now);
+        if now < self.gathered_until && sizes.paths > self.paths + self.paths / GROWTH {
+            (self.paths, self.grew_at) = (sizes.paths, now);
             self.gathered_until = (now + STAGNATION).min(self.began + LONGEST);
         }
-        if sizes.routes >= self.routes.0 + MORE_ROUTES {
-            self.routes = (sizes.routes, now);
-        }
-        let goes_on = sizes.has_round || now < self.routes.1 + PAUSE;
+        let goes_on = sizes.has_round || now < self.grew_at + PAUSE;
         (goes_on && now < self.gathered_until + LONGEST_DECIDING).then_some(self)
     }
 }
@@ -174,6 +177,7 @@ mod tests {
     fn export_is_held_until_the_round_has_been_decided_and_never_again() {
         let at = |tick| {
             let has_round = !(100..110).contains(&tick);
+            let tick = if (90..110).contains(&tick) { 90 } else { tick };
             (
                 Sizes {
                     has_round,

@@ -30,8 +30,6 @@ pub(super) struct DirtyQueue<F: TableFormat> {
     pub(super) turns: u64,
     /// Whether the input that is being taken in is part of a flood.
     pub(super) is_fed_a_flood: bool,
-    /// How many routes of each shard export has time for, once the caller has said so.
-    pub(super) most_postponed: Option<usize>,
     /// The last barrier that is to prove the routes which wait for a round or a sweep.
     demanded: BarrierId,
     /// Each with the barrier that it waits for, in order.

@@ -157,7 +157,7 @@ impl Intake<'_> {
         let mut attrs = (run.attrs).filter(|attrs| {
             !store.is_dead(*id, age) && !store.suspects.holds_route(source.address, attrs)
         });
-        table.dirty_queue.is_fed_a_flood = run.label.is_flood && table.rounds.is_flooded;
+        table.dirty_queue.is_fed_a_flood = table.rounds.takes(run.label.is_flood);
         let read = run.for_some::<F>(|route, _| {
             let shard = F::shard(&route.key);
             let Some(held) = table.shards[shard.index()]

@@ -38,7 +38,7 @@ use bytes::Bytes;
 use config::{Config, LocationId};
 use serde::{Deserialize, Serialize};
 
-pub use self::postponed::Progress;
+pub use self::postponed::{Gathering, Progress};
 use self::{
     import_rules::RulesByVersion,
     store::{Candidate, Store},

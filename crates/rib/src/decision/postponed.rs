@@ -11,7 +11,8 @@
 //! An End-of-RIB must not pass a postponed route. So the log states for each shard an index, and the shard
 //! postpones only what was acknowledged after that index had committed:
 //!
-//! - It postpones nothing until its statement is in the Loc-RIB, and a barrier has followed.
+//! - It postpones nothing until it has proposed such a statement, so that lies in the log before any route that
+//!   could have been decided instead. It names the index of the last round, and so needs no new barrier.
 //! - Each round ends by stating the index that preceded its barrier, or that the shard postpones no more.
 //! - A new owner takes the statement back once its review has been decided.
 
@@ -21,14 +22,15 @@ use super::{
     Shards,
     dirty_queue::{BarrierId, DirtyQueue},
     round::{self, Listed, Round, SLACK},
+    shard::Shard,
     table::PathTable,
 };
 use crate::{
     LocRib, LogIndex, ShardId,
     batch::PartWriter,
     family::TableFormat,
-    limits::{GATHERING_COOLS, LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES, PROVING_COOLS},
-    loc_rib::{Bucket, Table},
+    limits::{GATHERING_COOLS, POSTPONED_ROUTES, PROVING_COOLS},
+    loc_rib::Bucket,
 };
 
 /// One shard's part.
@@ -46,9 +48,6 @@ pub(super) struct Postponed<F: TableFormat> {
 enum Statement {
     #[default]
     None,
-    /// One with this index is on its way, and then the barrier that follows it.
-    Proposed(LogIndex),
-    Applied(BarrierId),
     /// The shard postpones.
     InForce,
     /// Its last owner did. Only the review finds those routes.
@@ -76,7 +75,7 @@ impl<F: TableFormat> Postponed<F> {
         } else if counts {
             let may_wait = queue.is_fed_a_flood
                 && self.statement == Statement::InForce
-                && self.len() < queue.most_postponed.unwrap_or(POSTPONED_ROUTES);
+                && self.len() < POSTPONED_ROUTES;
             match may_wait {
                 true => self.gathered.push(round::listed::<F>(bucket(), key)),
                 false => queue.changed.push_back(key.clone()),
@@ -102,15 +101,27 @@ impl<F: TableFormat> Postponed<F> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Progress([u32; 2]);
 
+/// What a round gathers, and for how long.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gathering {
+    /// Export has time for no more, so the round is decided although floods go on.
+    pub is_full: bool,
+    /// Until then it gathers for as long as they do.
+    pub is_prolonged: bool,
+    /// While they do, all unicast input counts as part of them.
+    pub takes_all: bool,
+}
+
 /// One table's part.
 #[derive(Clone, Default)]
 pub(super) struct Rounds<F: TableFormat> {
     stage: Stage,
     pub(super) round: Round<F>,
     /// As [`Shards::pace_floods`] last said.
-    pub(super) is_flooded: bool,
-    /// As [`Shards::prolong_gathering`] last said.
-    is_prolonged: bool,
+    is_flooded: bool,
+    gathering: Gathering,
+    /// All that was acknowledged before this index has come, as the barrier of an earlier round has shown.
+    confirmed: LogIndex,
     /// The calls of [`Shards::cool`] since the round began.
     pub(super) age: u32,
     /// Its age when it stopped gathering.
@@ -134,6 +145,14 @@ enum Stage {
     },
 }
 
+impl<F: TableFormat> Rounds<F> {
+    /// Whether input may be postponed, which `is_flood` by its label or not.
+    #[inline]
+    pub(super) fn takes(&self, is_flood: bool) -> bool {
+        self.is_flooded && (is_flood || self.gathering.takes_all)
+    }
+}
+
 impl<F: TableFormat> PathTable<F> {
     /// Follows the activation of a shard whose last owner may have postponed routes.
     pub(super) fn inherit_postponed(&mut self, shard: ShardId) {
@@ -145,33 +164,22 @@ impl<F: TableFormat> PathTable<F> {
         }
     }
 
-    /// The Loc-RIB, of which `table` is a part, last changed at `index`.
-    fn pace_floods(&mut self, is_flooded: bool, table: &Table<F>, index: LogIndex) {
+    /// The Loc-RIB last changed at `index`.
+    fn pace_floods(&mut self, is_flooded: bool, index: LogIndex) {
         let (rounds, queue) = (&mut self.rounds, &mut self.dirty_queue);
         rounds.is_flooded = is_flooded;
         if let Stage::Idle = rounds.stage {
             if is_flooded {
-                rounds.stage = Stage::Ending { index, turns: 0 };
+                (rounds.stage, rounds.is_whole) = (Stage::Ending { index, turns: 0 }, false);
             }
             return;
         }
-        let mut can_gather = false;
-        for (shard, held) in ShardId::all().zip(&mut self.shards) {
-            let Some(statement) = held.as_mut().map(|it| &mut it.postponed.statement) else {
-                continue;
-            };
-            *statement = match *statement {
-                Statement::Proposed(index) if table.postponed().of(shard) == Some(index) => {
-                    Statement::Applied(queue.demand_barrier())
-                }
-                Statement::Applied(barrier) if queue.is_finished(barrier) => Statement::InForce,
-                Statement::None | Statement::Inherited | Statement::Reviewed => continue,
-                same => same,
-            };
-            can_gather = true;
-        }
-        let has_time = rounds.age < GATHERING_COOLS || rounds.is_prolonged;
-        let gathers = is_flooded && can_gather && has_time;
+        let is_in_force = |held: &Shard<F>| held.postponed.statement == Statement::InForce;
+        let has_time = rounds.age < GATHERING_COOLS || rounds.gathering.is_prolonged;
+        let gathers = is_flooded
+            && has_time
+            && !rounds.gathering.is_full
+            && self.shards.iter().flatten().any(is_in_force);
         match rounds.stage {
             // The floods had only paused.
             Stage::Proving(..) | Stage::Releasing(_) if gathers => rounds.stage = Stage::Gathering,
@@ -231,6 +239,9 @@ impl<F: TableFormat> PathTable<F> {
         if self.dirty_queue.turns < turns {
             return;
         }
+        if self.rounds.is_whole {
+            self.rounds.confirmed = index;
+        }
         let (mut go_on, mut stop, mut is_over) = (Vec::new(), Vec::new(), true);
         for (shard, held) in ShardId::all().zip(&mut self.shards) {
             let Some(held) = held.as_mut().filter(|it| it.is_deciding()) else {
@@ -241,7 +252,7 @@ impl<F: TableFormat> PathTable<F> {
             let statement = &mut held.postponed.statement;
             match (*statement, is_wanted) {
                 (Statement::None, true) => {
-                    *statement = Statement::Proposed(index);
+                    *statement = Statement::InForce;
                     go_on.push(shard);
                 }
                 (Statement::InForce, true) if self.rounds.is_whole => go_on.push(shard),
@@ -253,18 +264,21 @@ impl<F: TableFormat> PathTable<F> {
             }
             is_over &= *statement == Statement::None;
         }
-        batch.state_postponed(Some(index), &go_on);
+        batch.state_postponed(Some(self.rounds.confirmed), &go_on);
         batch.state_postponed(None, &stop);
         self.rounds.stage = [Stage::Gathering, Stage::Idle][usize::from(is_over)];
         self.rounds.age = 0;
     }
 
     fn postponed(&self) -> usize {
-        self.shards
-            .iter()
-            .flatten()
-            .map(|it| it.postponed.len())
-            .sum()
+        if let Stage::Idle = self.rounds.stage {
+            return 0;
+        }
+        let shards = self.shards.iter().flatten();
+        self.rounds.round.left()
+            + shards
+                .map(|held| held.postponed.gathered.len())
+                .sum::<usize>()
     }
 
     fn deciding_age(&self) -> Option<u32> {
@@ -284,34 +298,14 @@ impl Shards {
     /// Only unicast is postponed. In other families a route can move to another key, and then
     /// every withdrawal would have to wait for the round.
     pub fn pace_floods(&mut self, is_flooded: bool, loc_rib: &LocRib) {
-        let (tables, index) = (&loc_rib.tables, loc_rib.changed());
-        (self.tables.ipv4).pace_floods(is_flooded, &tables.ipv4, index);
-        (self.tables.ipv6).pace_floods(is_flooded, &tables.ipv6, index);
+        (self.tables.ipv4).pace_floods(is_flooded, loc_rib.changed());
+        (self.tables.ipv6).pace_floods(is_flooded, loc_rib.changed());
     }
 
-    /// Has each shard postpone about so many routes at most, of both families together.
-    pub fn limit_postponed(&mut self, routes: usize) {
-        let postponed = [self.tables.ipv4.postponed(), self.tables.ipv6.postponed()];
-        let held = self.tables.ipv4.shards.iter().flatten();
-        let shards = held.filter(|shard| shard.is_deciding()).count().max(1);
-        let [beside_ipv4, beside_ipv6] = postponed.map(|other| {
-            let left = routes.saturating_sub(other / shards);
-            Some(left.clamp(LEAST_POSTPONED_ROUTES, POSTPONED_ROUTES))
-        });
-        self.tables.ipv4.dirty_queue.most_postponed = beside_ipv6;
-        self.tables.ipv6.dirty_queue.most_postponed = beside_ipv4;
-    }
-
-    /// While this holds, a round gathers for as long as floods keep coming.
-    pub fn prolong_gathering(&mut self, is_prolonged: bool) {
-        self.tables.ipv4.rounds.is_prolonged = is_prolonged;
-        self.tables.ipv6.rounds.is_prolonged = is_prolonged;
-    }
-
-    /// Whether floods are being gathered, or have yet to be decided.
-    pub fn has_round(&self) -> bool {
-        let stages = [self.tables.ipv4.rounds.stage, self.tables.ipv6.rounds.stage];
-        !matches!(stages, [Stage::Idle, Stage::Idle])
+    /// Holds from the next [`Shards::pace_floods`] on.
+    pub fn set_gathering(&mut self, gathering: Gathering) {
+        self.tables.ipv4.rounds.gathering = gathering;
+        self.tables.ipv6.rounds.gathering = gathering;
     }
 
     /// Lets the rounds go on as far as sweeps may, or half as far if some sweep needs room too.
@@ -344,7 +338,7 @@ impl Shards {
         self.store.sweeps.changed += routes as u64;
     }
 
-    /// How many routes may wait for their round.
+    /// About how many routes wait for their turn in a round.
     pub fn postponed(&self) -> usize {
         self.tables.ipv4.postponed() + self.tables.ipv6.postponed()
     }

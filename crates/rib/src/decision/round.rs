@@ -51,6 +51,10 @@ impl<F: TableFormat> Round<F> {
         self.total
     }
 
+    pub(super) fn left(&self) -> usize {
+        self.left
+    }
+
     pub(super) fn is_over(&self) -> bool {
         self.left == 0
     }

@@ -1,7 +1,7 @@
 //! Routes of floods that wait, and merge. These tests count the work that every node would have.
 
 use super::*;
-use crate::{RunLabel, limits::GATHERING_COOLS};
+use crate::{Gathering, RunLabel, limits::GATHERING_COOLS};
 
 const ROUTES: usize = 200;
 
@@ -76,15 +76,38 @@ fn tables_that_come_together_and_flaps_in_a_row_make_one_proven_decision_for_eac
 
 /// Bug 149.
 #[test]
-fn what_export_has_no_time_for_is_not_postponed() {
+fn a_round_that_is_full_is_decided_although_floods_go_on() {
     let mut owner = Owner::flooded();
-    owner.shards.limit_postponed(1);
     owner.flood(&source(Role::Client, 1), Some(1));
-    let postponed = owner.shards.postponed();
-    assert!((1..ROUTES).contains(&postponed));
-    assert_eq!(owner.decisions(true), ROUTES - postponed);
-    owner.decisions(false);
-    assert_eq!(owner.routes_from(&source(Role::Client, 1)), ROUTES);
+    assert_eq!(
+        (owner.decisions(true), owner.shards.postponed()),
+        (0, ROUTES)
+    );
+    owner.shards.set_gathering(Gathering {
+        is_full: true,
+        ..Gathering::default()
+    });
+    assert_eq!(
+        (owner.decisions(true), owner.shards.postponed()),
+        (ROUTES, 0)
+    );
+}
+
+#[test]
+fn a_first_load_gathers_all_input_beyond_the_usual_time() {
+    let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));
+    owner.shards.set_gathering(Gathering {
+        is_full: false,
+        is_prolonged: true,
+        takes_all: true,
+    });
+    for prefix in prefixes() {
+        owner.send(&from, prefix, Some(&through(&[1])));
+        owner.shards.cool();
+        assert_eq!(owner.decisions(true), 0);
+    }
+    owner.shards.set_gathering(Gathering::default());
+    assert_eq!(owner.decisions(true), ROUTES);
 }
 
 #[test]
@@ -115,14 +138,18 @@ fn another_peers_change_does_not_wait_even_if_its_path_loses_nor_does_its_end() 
 }
 
 #[test]
-fn nothing_is_postponed_before_the_log_says_so_and_a_barrier_has_followed() {
-    let mut owner = Owner::new();
-    for hops in [1, 2] {
-        owner.shards.pace_floods(true, &owner.table);
-        owner.flood(&source(Role::Client, 1), Some(hops));
-        owner.settle();
-        assert_eq!(owner.table.changes().iter().sum::<usize>(), hops * ROUTES);
-    }
+fn nothing_is_postponed_before_a_statement_with_the_last_rounds_index_has_been_proposed() {
+    let (mut owner, from) = (Owner::new(), source(Role::Client, 1));
+    owner.shards.pace_floods(true, &owner.table);
+    owner.flood(&from, Some(1));
+    assert_eq!(owner.shards.postponed(), 0);
+    owner.settle();
+    assert_eq!(owner.table.postponed_since(), Some(LogIndex(0)));
+    owner.flood(&from, Some(2));
+    let last_round = owner.table.changed();
+    assert_eq!(owner.decisions(false), 2 * ROUTES);
+    owner.decisions(true);
+    assert_eq!(owner.table.postponed_since(), Some(last_round));
 }
 
 /// Bug 631.
