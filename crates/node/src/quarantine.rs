@@ -45,9 +45,7 @@ impl Findings {
     /// Takes what the stage has found, reports it, and gives the stage the quarantine. Returns
     /// whether that has changed.
     pub(crate) fn exchange(&mut self, stage: &mut Suspects, bus: &mut Bus, now: Instant) -> bool {
-        if stage.has_findings() {
-            self.collect(stage, bus, now);
-        }
+        self.collect(stage, bus, now);
         // One report is under way at a time, and findings merge meanwhile.
         self.reported.take_if(|(_, until)| *until <= now);
         if self.reported.is_none() && !self.unlogged.is_empty() {
@@ -57,8 +55,11 @@ impl Findings {
         stage.follow(&self.known, !self.unlogged.is_empty())
     }
 
-    #[cold]
-    fn collect(&mut self, stage: &mut Suspects, bus: &mut Bus, now: Instant) {
+    /// The first part of that.
+    pub(crate) fn collect(&mut self, stage: &mut Suspects, bus: &mut Bus, now: Instant) {
+        if !stage.has_findings() {
+            return;
+        }
         let mut found = Quarantine::default();
         let (count, incidents) = stage.take_findings(&mut found);
         bus.events.contained_bugs += count;

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use cluster::NodeId;
-use rib::{Gathering, LocRib, Shards};
+use rib::{Gathering, Lanes, LocRib};
 
 use crate::bus::{Address, Bus};
 use crate::flow::export_debt::{Account, ExportDebt, Level, Samples};
@@ -100,7 +100,7 @@ impl Floods {
     /// Returns how the shards are to gather.
     pub(super) fn step(
         &mut self,
-        shards: &Shards,
+        shards: &Lanes,
         view: &View,
         mesh: &mut Mesh,
         now: Instant,
@@ -131,7 +131,7 @@ impl Floods {
 
     pub(super) fn tick(
         &mut self,
-        (shards, table): (&Shards, &LocRib),
+        (shards, table): (&Lanes, &LocRib),
         view: &View,
         mesh: &mut Mesh,
         bus: &mut Bus,

@@ -1,7 +1,7 @@
 //! Whether the node's shards are at rest, for which an upgrade waits on both clusters.
 
 use handover::Reply;
-use rib::{SHARDS, Shards};
+use rib::{Lanes, SHARDS};
 
 use super::{Deciding, Running};
 use crate::{upgrade, view};
@@ -15,7 +15,7 @@ impl Deciding {
         Some(crate::budget::output_bytes(room_bytes, free_bytes, 0) / 8 * 7)
     }
 
-    pub(crate) fn shards_mut(&mut self) -> Option<&mut Shards> {
+    pub(crate) fn shards_mut(&mut self) -> Option<&mut Lanes> {
         Some(&mut self.running.as_mut()?.decider.shards)
     }
 

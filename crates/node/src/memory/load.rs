@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use cluster::{Load, NodeLoad, RouteBytes, ShardId, SlotId, slot_of};
-use rib::{LocRib, Shards, Weight};
+use rib::{Lanes, LocRib, Weight};
 
 use super::Memory;
 use crate::view::View;
@@ -15,7 +15,7 @@ impl Memory {
     /// What the cluster is to be told, if it is time to.
     pub(crate) fn poll_load(
         &mut self,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         table: &LocRib,
         view: &View,
         now: Instant,
@@ -79,7 +79,7 @@ impl Memory {
 
 /// Shares out what its own shards take, as they keep no accounts of their own. Nothing is said while
 /// some are read or freed.
-fn weigh(shards: &mut Shards, view: &View) -> Vec<(ShardId, RouteBytes)> {
+fn weigh(shards: &mut Lanes, view: &View) -> Vec<(ShardId, RouteBytes)> {
     let (whole, others): (Vec<_>, Vec<_>) =
         ShardId::all().partition(|&it| view.shard(it).owner == view.me);
     if !whole.iter().all(|&it| shards.is_deciding(it)) || shards.is_freeing() {

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use cluster::{NodeId, SlotId, Tenure, slot_of};
 use config::Config;
-use rib::{LocRib, SessionId, Shards};
+use rib::{Lanes, LocRib, SessionId};
 
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
@@ -92,7 +92,7 @@ struct Eviction {
 
 /// What holds routes, besides the sessions.
 pub(crate) struct Holders<'a> {
-    pub(crate) shards: &'a mut Shards,
+    pub(crate) shards: &'a mut Lanes,
     /// Some new shard has been read from the slots since the last review.
     pub(crate) has_read: bool,
     pub(crate) sources: &'a BTreeMap<SlotId, Vec<SessionId>>,
@@ -139,7 +139,7 @@ impl Memory {
 
     /// Whether a review cannot wait for the next tick. Import policy and rankings can make megabytes
     /// of a few bytes of input.
-    pub(crate) fn is_due(&self, shards: &Shards, table: &LocRib, view: &View) -> bool {
+    pub(crate) fn is_due(&self, shards: &Lanes, table: &LocRib, view: &View) -> bool {
         let room_bytes = view.budget.routes_bytes;
         let free_bytes = room_bytes.saturating_sub(self.stats.routes_bytes() as usize);
         let step_bytes = (free_bytes / 16).max(LEAST_STEP_BYTES);
@@ -346,7 +346,7 @@ fn departed(holders: &Holders<'_>) -> impl Iterator<Item = IpAddr> {
 }
 
 /// The part of what routes take that is quick enough to count at every step.
-fn quick_bytes(shards: &Shards, table: &LocRib) -> usize {
+fn quick_bytes(shards: &Lanes, table: &LocRib) -> usize {
     shards.charged_bytes() + table.decision_bytes()
 }
 

@@ -502,7 +502,7 @@ fn a_session_that_has_ended_holds_no_routes_while_it_waits_for_a_fin() {
 fn a_copy_that_comes_between_two_reviews_is_nobodys_growth() {
     let view = View::lone(Config::parse(CONFIG).unwrap());
     let mut holders = Holders {
-        shards: &mut Shards::new(view.config.clone(), 0),
+        shards: &mut Lanes::new(view.config.clone(), 0, 1, rib::run_in_turn()),
         has_read: false,
         sources: &BTreeMap::new(),
         table: &LocRib::default(),

@@ -14,14 +14,19 @@ use crate::sessions::session::tests::{CONFIG, dialect};
 /// Shards with the routes of one peer, and what counts them.
 struct Counted {
     memory: Memory,
-    shards: Shards,
+    shards: Lanes,
     view: View,
 }
 
 impl Counted {
     fn new() -> Counted {
         let view = View::lone(Config::parse(CONFIG).unwrap());
-        let mut shards = Shards::new(view.config.clone(), view.map.generation);
+        let mut shards = Lanes::new(
+            view.config.clone(),
+            view.map.generation,
+            2,
+            rib::run_in_turn(),
+        );
         ShardId::all().for_each(|shard| shards.acquire(shard));
         shards.add_source(Source {
             session: SessionId(1),
@@ -34,7 +39,7 @@ impl Counted {
         for number in 0..50_000 {
             writer.announce(&attrs, host(number).to_wire(&mut Vec::new()));
         }
-        (shards.apply_some(SessionId(1), &writer.take(), |_| true, &mut { usize::MAX })).unwrap();
+        (shards.apply(SessionId(1), &writer.take(), |_| true)).unwrap();
         let memory = Memory::new(1);
         let mut it = Counted {
             memory,
@@ -59,7 +64,7 @@ impl Counted {
     fn while_it_frees(&mut self) -> Vec<bool> {
         let mut said = Vec::new();
         while self.shards.charges().any(|(_, it)| it.bytes > 0) {
-            self.shards.decide(0);
+            self.shards.decide_for(0, || Box::new(LocRib::default()));
             said.push(self.has_given_up_work());
         }
         assert!(said.len() > 2 && !self.has_given_up_work());

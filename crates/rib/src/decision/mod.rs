@@ -16,6 +16,7 @@ mod entry;
 mod import_rules;
 mod intake;
 mod isolate;
+mod lanes;
 mod path_ids;
 mod postponed;
 mod ranker;
@@ -38,6 +39,7 @@ use bytes::Bytes;
 use config::{Config, LocationId};
 use serde::{Deserialize, Serialize};
 
+pub use self::lanes::{Lanes, MOST_LANES, RouteBatch, RunJobs, Turn, run_in_turn};
 pub use self::postponed::{Gathering, Progress};
 use self::{
     import_rules::RulesByVersion,
@@ -221,18 +223,17 @@ impl Shards {
     /// that has left routes out, or else one that is furthest behind.
     pub fn most_outdated(&self) -> Option<ShardId> {
         self.rules.has_older().then_some(())?;
-        let outdated = ShardId::all().filter_map(|shard| {
-            let version = self
-                .version_of(shard)
-                .filter(|&it| it != self.rules.newest.id)?;
-            Some((
-                !self.has_halted(shard),
-                self.is_whole(shard),
-                version,
-                shard,
-            ))
-        });
-        outdated.min().map(|(.., shard)| shard)
+        let is_outdated = |shard| {
+            self.version_of(shard)
+                .is_some_and(|version| version != self.rules.newest.id)
+        };
+        let outdated = ShardId::all().filter(|&shard| is_outdated(shard));
+        outdated.min_by_key(|&shard| self.renewal_order(shard))
+    }
+
+    fn renewal_order(&self, shard: ShardId) -> impl Ord + use<> {
+        let (has_halted, is_whole) = (self.has_halted(shard), self.is_whole(shard));
+        (!has_halted, is_whole, self.version_of(shard), shard)
     }
 
     /// Starts a shard afresh, under the newest configuration. It takes routes, but decides nothing
@@ -380,7 +381,8 @@ impl Shards {
     /// The families share the batch equally, and pass on what they do not need. So a change in one
     /// never waits behind the backlog of another.
     pub fn decide(&mut self, max_routes: usize) -> Option<Bytes> {
-        self.fill_batch(max_routes).then(|| self.batch.take())
+        self.fill_batch(max_routes, BATCH_BYTES)
+            .then(|| self.batch.take())
     }
 
     /// The same, and new routes are placed beside those that they replace in a Loc-RIB, which is borrowed only for that.
@@ -389,14 +391,18 @@ impl Shards {
         max_routes: usize,
         loc_rib: impl FnOnce() -> L,
     ) -> Option<Bytes> {
-        let loc_rib = self.fill_batch(max_routes).then(loc_rib)?;
+        let loc_rib = self.fill_batch(max_routes, BATCH_BYTES).then(loc_rib)?;
+        Some(self.take_batch(loc_rib))
+    }
+
+    fn take_batch(&mut self, loc_rib: impl Deref<Target = LocRib>) -> Bytes {
         each_table!(&mut self.batch.parts, (F, family, part) => buckets::place(part, loc_rib.tables.of::<F>(family), &loc_rib));
         drop(loc_rib);
-        Some(self.batch.take())
+        self.batch.take()
     }
 
     /// Returns whether it has anything.
-    fn fill_batch(&mut self, max_routes: usize) -> bool {
+    fn fill_batch(&mut self, max_routes: usize, max_bytes: usize) -> bool {
         let may_review = !std::mem::take(&mut self.has_activated);
         if may_review {
             self.reconsider();
@@ -419,7 +425,7 @@ impl Shards {
         let mut left = Room {
             routes: max_routes,
             paths: COMPARED_PATHS,
-            bytes: BATCH_BYTES,
+            bytes: max_bytes,
         };
         for (&(_, family), sharers) in backlogs.iter().zip((1..=backlogs.len()).rev()) {
             left.lend(sharers, |room| {

@@ -208,9 +208,9 @@ impl<F: TableFormat> PathTable<F> {
         }
     }
 
-    /// The round, if it is releasing its routes.
-    fn releasing(&self) -> Option<&Round<F>> {
-        matches!(self.rounds.stage, Stage::Releasing(_)).then_some(&self.rounds.round)
+    fn releasing(&self) -> Option<(usize, usize)> {
+        let Rounds { stage, round, .. } = &self.rounds;
+        matches!(stage, Stage::Releasing(_)).then(|| (round.progress(), round.total()))
     }
 
     /// Brings that to the progress which `next` makes of its present one. Returns how many routes that stands for.
@@ -287,6 +287,22 @@ impl<F: TableFormat> PathTable<F> {
     }
 }
 
+/// [`Shards::advance_rounds`] for the lanes of a node, which together have `room` for so many routes.
+pub(super) fn advance_rounds(lanes: &mut [Shards], room: usize) -> Option<Progress> {
+    let rounds = lanes.iter().flat_map(Shards::releasing).flatten();
+    let total = Some(rounds.map(|(_, total)| total).sum()).filter(|&total| total > 0)?;
+    let room = room / (1 + usize::from(lanes.iter().any(Shards::is_sweeping)));
+    let step = Some(round::progress_of(room, total)).filter(|&step| step > 0)?;
+    let mut furthest = [0; 2];
+    for lane in lanes {
+        let progress =
+            (lane.releasing()).map(|round| round.map_or(0, |(at, _)| (at + step) as u32));
+        lane.reach(Progress(progress), step);
+        furthest = [0, 1].map(|family| progress[family].max(furthest[family]));
+    }
+    Some(Progress(furthest))
+}
+
 impl Shards {
     /// Whether routes of a flood have come since the last call.
     pub fn take_flooded(&mut self) -> bool {
@@ -311,18 +327,13 @@ impl Shards {
     /// Lets the rounds go on as far as sweeps may, or half as far if some sweep needs room too.
     /// Returns what the other nodes should be told, if they have.
     pub fn advance_rounds(&mut self) -> Option<Progress> {
-        let (ipv4, ipv6) = (self.tables.ipv4.releasing(), self.tables.ipv6.releasing());
-        let total = ipv4.map_or(0, Round::total) + ipv6.map_or(0, Round::total);
-        (total > 0).then_some(())?;
-        let room = self.store.sweeps.paced_room() / (1 + usize::from(self.is_sweeping()));
-        let step = Some(round::progress_of(room, total)).filter(|&it| it > 0)?;
-        let further = |it: Option<usize>| it.map_or(0, |it| (it + step) as u32);
-        let progress = Progress([
-            further(ipv4.map(Round::progress)),
-            further(ipv6.map(Round::progress)),
-        ]);
-        self.reach(progress, step);
-        Some(progress)
+        let room = self.store.sweeps.paced_room();
+        advance_rounds(std::slice::from_mut(self), room)
+    }
+
+    /// The progress and the size of each round that is releasing its routes.
+    fn releasing(&self) -> [Option<(usize, usize)>; 2] {
+        [self.tables.ipv4.releasing(), self.tables.ipv6.releasing()]
     }
 
     /// Keeps the rounds abreast of another node's, whatever room there is here.

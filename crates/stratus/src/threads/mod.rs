@@ -4,9 +4,9 @@
 pub(crate) mod admin;
 pub(crate) mod bfd;
 pub(crate) mod control;
-pub(crate) mod encoders;
 pub(crate) mod filter;
 pub(crate) mod forwarder;
+pub(crate) mod jobs;
 pub(crate) mod known_peers;
 pub(crate) mod pins;
 pub(crate) mod worker;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bgp::Family::LinkState;
-use rib::{ShardId, Shards};
+use rib::{Lanes, ShardId, Turn};
 
 use crate::view::{self, View};
 
@@ -17,8 +17,8 @@ enum Stage {
     HasInput,
     /// These shards have just been taken over or read again, and have yet to queue what differs from the log.
     Reviewing(BTreeSet<ShardId>),
-    /// Until so many routes have had their turn.
-    Deciding(u64),
+    /// Until the routes before this have been decided.
+    Deciding(Turn),
     /// Until so many more of this node's proposals have returned.
     Committing(usize),
 }
@@ -62,7 +62,7 @@ impl Flush {
         }
     }
 
-    pub(super) fn advance(&mut self, shards: &Shards, view: &View, in_flight: usize) {
+    pub(super) fn advance(&mut self, shards: &Lanes, view: &View, in_flight: usize) {
         let is_mine = |shard: &ShardId| view.shard(*shard).owner == view.me;
         while !matches!(self.stage, Stage::Done) && !self.wants_barrier() {
             self.shards.retain(is_mine);
@@ -76,9 +76,9 @@ impl Flush {
                     if !left.is_empty() {
                         return;
                     }
-                    Stage::Deciding(shards.turns_in(LinkState).end)
+                    Stage::Deciding(shards.last_turn(Some(LinkState)))
                 }
-                Stage::Deciding(turns) if shards.turns_in(LinkState).start >= *turns => {
+                Stage::Deciding(turn) if shards.has_had(*turn, Some(LinkState)) => {
                     Stage::Committing(in_flight)
                 }
                 Stage::Committing(0) => Stage::Done,

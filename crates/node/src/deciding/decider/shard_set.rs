@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use cluster::{Content, Epoch, Holder, MapVersion, Request, SlotId};
-use rib::{LocRib, ShardId, Shards};
+use rib::{Lanes, LocRib, ShardId};
 
 use crate::flow::copying;
 use crate::mesh::Mesh;
@@ -115,7 +115,7 @@ impl ShardSet {
     /// Follows the map, which has given `moved` slots new epochs.
     pub(super) fn follow(
         &mut self,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         view: &View,
         moved: &[SlotId],
         mesh: &mut Mesh,
@@ -148,7 +148,7 @@ impl ShardSet {
         }
     }
 
-    fn forget(&mut self, shard: ShardId, shards: &mut Shards) {
+    fn forget(&mut self, shard: ShardId, shards: &mut Lanes) {
         self.all.remove(&shard);
         self.reading.remove(&shard);
         for set in [&mut self.cold, &mut self.joining, &mut self.incomplete] {
@@ -157,7 +157,7 @@ impl ShardSet {
         shards.release(shard);
     }
 
-    fn end_epoch(&mut self, shard: ShardId, shards: &mut Shards) {
+    fn end_epoch(&mut self, shard: ShardId, shards: &mut Lanes) {
         // The new epoch has fenced off whatever we still have under way for it.
         self.reading.entry(shard).and_modify(|it| it.proposals = 0);
         shards.stand_by(shard);
@@ -167,7 +167,7 @@ impl ShardSet {
         }
     }
 
-    fn take_over(&mut self, shard: ShardId, shards: &mut Shards, view: &View, mesh: &mut Mesh) {
+    fn take_over(&mut self, shard: ShardId, shards: &mut Lanes, view: &View, mesh: &mut Mesh) {
         self.joining.remove(&shard);
         if let Some(reading) = self.reading.get_mut(&shard) {
             for slot in std::mem::take(&mut reading.unasked) {
@@ -190,7 +190,7 @@ impl ShardSet {
         &mut self,
         shard: ShardId,
         slots: impl Iterator<Item = SlotId>,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         view: &View,
         mesh: &mut Mesh,
     ) -> &mut Reading {
@@ -251,8 +251,8 @@ impl ShardSet {
     /// Drops the paths of those shards of other owners that are `unwanted`.
     pub(super) fn drop_standbys(
         &mut self,
-        shards: &mut Shards,
-        unwanted: impl Fn(&Shards, ShardId) -> bool,
+        shards: &mut Lanes,
+        unwanted: impl Fn(&Lanes, ShardId) -> bool,
     ) {
         for shard in Vec::from_iter(self.standing_by().filter(|&it| unwanted(shards, it))) {
             self.cold.insert(shard);
@@ -261,7 +261,7 @@ impl ShardSet {
     }
 
     /// Shards keep nothing of a quarantined route, so after a release each is read again in its turn.
-    pub(super) fn read_all_again(&mut self, shards: &mut Shards) {
+    pub(super) fn read_all_again(&mut self, shards: &mut Lanes) {
         self.drop_standbys(shards, |_, _| true);
         let owned = self.all.iter().filter(|(_, it)| it.epoch.is_some());
         self.incomplete.extend(owned.map(|(&shard, _)| shard));
@@ -285,7 +285,7 @@ impl ShardSet {
     /// Lets one of its own shards decide, if any is ready. So many proposals are `in_flight`.
     pub(super) fn activate_one(
         &mut self,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         (table, in_flight): (&LocRib, usize),
         view: &View,
         mesh: &mut Mesh,
@@ -313,7 +313,7 @@ impl ShardSet {
     /// Begins to read an outdated shard again, unless another read is under way.
     pub(super) fn renew_one(
         &mut self,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         (is_busy, in_flight): (bool, usize),
         view: &View,
         mesh: &mut Mesh,
@@ -383,7 +383,7 @@ impl ShardSet {
     /// many `routes`. Returns when to try again, if it is only too early.
     pub(super) fn begin_background_reads(
         &mut self,
-        shards: &mut Shards,
+        shards: &mut Lanes,
         routes: usize,
         view: &View,
         mesh: &mut Mesh,

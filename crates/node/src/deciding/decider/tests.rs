@@ -58,7 +58,7 @@ impl Lone {
     fn new() -> Lone {
         let view = View::lone(config(100));
         let mut lone = Lone {
-            decider: Decider::new(&view),
+            decider: Decider::new(&view, 1, rib::run_in_turn()),
             mesh: Mesh::new(view.me, Duration::ZERO),
             table: SharedLocRib::default(),
             view,
@@ -97,10 +97,11 @@ impl Lone {
                 writer.withdraw(route);
             }
         }
-        let seen = self.view.map.version;
-        (self.decider).handle_routes(SessionId(1), &writer.take(), seen, &self.view, &mut {
-            usize::MAX
-        });
+        (self
+            .decider
+            .shards
+            .apply(SessionId(1), &writer.take(), |_| true))
+        .unwrap();
     }
 
     fn step(&mut self) {
@@ -399,8 +400,8 @@ fn longest_wait_for_a_report(is_sweeping: bool) -> Duration {
     let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
     lone.step_time = Duration::from_millis(1);
     if is_sweeping {
-        (lone.decider.shards).limit_sweeps(None);
-        (lone.decider.shards).limit_sweeps(Some(lone.decider.shards.swept()));
+        (lone.decider.shards).limit_sweeps(u64::MAX);
+        (lone.decider.shards).limit_sweeps(lone.decider.shards.swept());
         lone.decider.shards.sweep_quarantined();
     }
     let (mut waiting, mut longest) = (VecDeque::new(), Duration::ZERO);

@@ -65,7 +65,7 @@ enum Stage {
     /// Until the routes that were postponed at this index have been decided.
     Postponed(LogIndex),
     /// Until so many routes have had their turn.
-    Deciding(u64),
+    Deciding(rib::Turn),
     /// Until so many more proposals have returned.
     Committing(usize),
 }
@@ -398,14 +398,13 @@ impl Wait {
     }
 
     fn advance(&mut self, has_all: bool, decider: &Decider, table: &LocRib) {
-        let (turns, backlog) = (decider.shards.turns(), decider.shards.backlog() as u64);
-        let postponed = table.postponed_since();
+        let (shards, postponed) = (&decider.shards, table.postponed_since());
         self.stage = match self.stage {
             _ if !has_all => Stage::Receiving,
             Stage::Receiving if postponed.is_some() => Stage::Postponed(table.changed()),
             Stage::Postponed(at) if postponed.is_some_and(|it| it <= at) => self.stage,
-            Stage::Receiving | Stage::Postponed(_) => Stage::Deciding(turns + backlog),
-            Stage::Deciding(last) if turns >= last || backlog == 0 => {
+            Stage::Receiving | Stage::Postponed(_) => Stage::Deciding(shards.last_turn(None)),
+            Stage::Deciding(last) if shards.has_had(last, None) || shards.backlog() == 0 => {
                 Stage::Committing(decider.proposals.in_flight())
             }
             stage => stage,

@@ -31,7 +31,10 @@ impl Node {
             View::lone(config::Config::parse(&text).unwrap()),
             Instant::now(),
         );
-        let (mut deferral, mut decider) = (Deferral::default(), Decider::new(&view));
+        let (mut deferral, mut decider) = (
+            Deferral::default(),
+            Decider::new(&view, 2, rib::run_in_turn()),
+        );
         let mesh = &mut crate::mesh::Mesh::new(view.me, TICK);
         decider.step(
             &crate::Threads::new(1).loc_rib(),

@@ -11,7 +11,7 @@ fn an_eviction_is_repeated_only_in_the_tenure_that_decided_it() {
         let map = Arc::make_mut(&mut node.view.map);
         map.nodes.get_mut(&node.view.me).unwrap().tenure = Some(Tenure(tenure));
         let holders = Holders {
-            shards: &mut Shards::new(node.view.config.clone(), 0),
+            shards: &mut Lanes::new(node.view.config.clone(), 0, 1, rib::run_in_turn()),
             has_read: false,
             sources: &[(slot_of(PEER), vec![SessionId(1)])].into(),
             table: &node.table,
@@ -41,7 +41,7 @@ fn output_holds_back_first_tables_on_a_node_that_is_overfull_and_bars_no_departu
             ..Usage::default()
         };
         memory.handle_usage(0, usage);
-        let shards = &mut Shards::new(node.view.config.clone(), 0);
+        let shards = &mut Lanes::new(node.view.config.clone(), 0, 1, rib::run_in_turn());
         let mut holders = Holders {
             shards,
             has_read: false,

@@ -12,6 +12,7 @@ mod false_alarms;
 mod floods;
 mod gaps;
 mod import;
+mod lanes;
 mod misses;
 mod mixed;
 mod model;

@@ -9,7 +9,7 @@ fn in_a_slow_change(turns: u64, mut between: impl FnMut(&mut Lone, u32)) {
     lone.renew(200);
     let swept = lone.decider.shards.swept();
     for turn in 0..turns {
-        (lone.decider.shards).limit_sweeps(Some(swept + turn / 20));
+        (lone.decider.shards).limit_sweeps(swept + turn / 20);
         lone.step();
         between(&mut lone, turn as u32);
         lone.answer();

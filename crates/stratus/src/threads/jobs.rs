@@ -1,4 +1,4 @@
-//! The threads that help the first worker to encode. They are started when it first has work for them.
+//! The threads that take some of a worker's jobs: encoders, or lanes of shards. They are started when it first has work for them.
 
 use std::{
     cell::RefCell,
@@ -11,13 +11,13 @@ use tracing::warn;
 
 use crate::heap::ThreadHeap;
 
-/// Returns a [`node::RunJobs`] that uses the calling thread and so many `others`.
-pub(crate) fn on(others: usize) -> node::RunJobs {
+/// Returns a [`node::RunJobs`] that uses the calling thread and so many `others` of this name.
+pub(crate) fn on(others: usize, name: &'static str) -> node::RunJobs {
     let pool = OnceLock::new();
     Arc::new(move |jobs| {
         if let [own, rest @ ..] = jobs
             && !rest.is_empty()
-            && let Some(pool) = pool.get_or_init(|| start(others))
+            && let Some(pool) = pool.get_or_init(|| start(others, name))
         {
             return pool.in_place_scope(|scope| {
                 (rest.iter_mut()).for_each(|job| scope.spawn(|_| help(job)));
@@ -29,17 +29,16 @@ pub(crate) fn on(others: usize) -> node::RunJobs {
 }
 
 /// None if the process may have no more threads, which must not end it.
-fn start(threads: usize) -> Option<ThreadPool> {
+fn start(threads: usize, name: &'static str) -> Option<ThreadPool> {
     let start = || {
         let builder = ThreadPoolBuilder::new().num_threads(threads);
-        let pool = builder.thread_name(|_| "encoder".into()).build()?;
-        for watched in pool.broadcast(|_| guard::watchdog::watch_this_thread("encoder", TICK)) {
+        let pool = builder.thread_name(move |_| name.into()).build()?;
+        for watched in pool.broadcast(|_| guard::watchdog::watch_this_thread(name, TICK)) {
             watched?;
         }
         anyhow::Ok(pool)
     };
-    let complain =
-        |error: &_| warn!("cannot start threads for encoding, so one does it all: {error}");
+    let complain = |error: &_| warn!("cannot start {name} threads, so one does it all: {error}");
     start().inspect_err(complain).ok()
 }
 
@@ -62,6 +61,6 @@ fn jobs_run_side_by_side_and_under_guard() {
             *caught = guard::run(|| panic!("planted")).is_err();
         }
     });
-    on(2)(&mut [&mut || _ = meeting.wait(), &mut one, &mut other]);
+    on(2, "encoder")(&mut [&mut || _ = meeting.wait(), &mut one, &mut other]);
     assert_eq!(caught, [true; 2]);
 }
