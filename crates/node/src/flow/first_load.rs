@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use super::export_debt::Level;
 
 /// So many unicast routes within so long of the first route are a load.
-const LOAD_ROUTES: usize = 8192;
+const LOAD_ROUTES: usize = 2048;
 const BEGINS_WITHIN: Duration = Duration::from_secs(5);
-/// It is gathered until the paths have not grown by one in so many for this long.
+/// It is gathered until the paths have not grown by one in so many, and by at least so many, for this long.
 const GROWTH: usize = 256;
 const STAGNATION: Duration = Duration::from_secs(1);
 const LONGEST: Duration = Duration::from_secs(20);
@@ -135,7 +135,7 @@ impl Loading {
 
     /// None once the load has been decided.
     fn follow(mut self, sizes: Sizes, now: Instant) -> Option<Loading> {
-        if now < self.gathered_until && sizes.paths > self.paths + self.paths / GROWTH {
+        if now < self.gathered_until && sizes.paths > self.paths + GROWTH.max(self.paths / GROWTH) {
             (self.paths, self.grew_at) = (sizes.paths, now);
             self.gathered_until = (now + STAGNATION).min(self.began + LONGEST);
         }

@@ -1,7 +1,13 @@
 //! Something happens while the shards have postponed the routes of a flood.
 
 use super::tell;
-use crate::{check::Verdict, script::Script, time::millis, world::World};
+use crate::{
+    check::Verdict,
+    plan::{Plan, Profile, draw_threads, prefix},
+    script::Script,
+    time::{Dice, millis},
+    world::World,
+};
 
 const FLOODER: usize = 0;
 
@@ -15,7 +21,7 @@ fn is_postponing(world: &World) -> bool {
 fn tell_of_flood(event: fn(&mut Script) -> Verdict) {
     tell(
         5,
-        |plan| plan.prefixes = (0..2500).map(crate::plan::prefix).collect(),
+        |plan| plan.prefixes = (0..2500).map(prefix).collect(),
         |script| {
             script.world.cap_nics(Some(100), false);
             for _ in 0..2 {
@@ -52,4 +58,47 @@ fn a_node_pauses() {
 #[test]
 fn the_policy_changes() {
     tell_of_flood(Script::reconfigure);
+}
+
+/// A crowd is connected to a new cluster when the sources send their tables.
+fn tell_of_first_load(seed: u64, event: fn(&mut Script) -> Verdict) -> Verdict {
+    let mut plan = Plan::plain(3);
+    (plan.threads, plan.prefixes) = (draw_threads(seed), (0..6000).map(prefix).collect());
+    for host in 0..110 {
+        let address = [198, 19, 100, host].into();
+        plan.peers.push(Profile {
+            address,
+            ..plan.peers[3]
+        });
+    }
+    let mut script = Script {
+        world: World::with_plan(plan, Dice::new(seed)),
+        ..Script::new(seed)
+    };
+    script.start_all()?;
+    script.converge()?;
+    script.world.checks.health.settled = None;
+    script.world.cap_nics(Some(100), false);
+    script.world.fill_tables()?;
+    script.run_until("export held back", |world| {
+        let processes = world.machines.iter().flat_map(|machine| &machine.process);
+        (processes.flat_map(|process| &process.workers)).any(node::Worker::holds_export_back)
+    })?;
+    event(&mut script)?;
+    script.converge()
+}
+
+#[test]
+fn a_node_dies_in_the_first_load() {
+    let verdict = tell_of_first_load(0, |script| {
+        script.kill(script.owner_of(FLOODER));
+        script.wait(millis(5)..millis(500))?;
+        script.start_all()
+    });
+    verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+fn the_policy_changes_in_the_first_load() {
+    tell_of_first_load(1, Script::reconfigure).unwrap_or_else(|violation| panic!("{violation}"));
 }
