@@ -23,6 +23,9 @@ const LEAST_ROOM: usize = 1 << 16;
 const BUSY_ROUTES: f64 = 1024.0;
 /// The rate is that of about so much busy time.
 const WINDOW: Duration = Duration::from_secs(2);
+/// A small backlog is sent less efficiently than a large one, and waits for other things. So the rate
+/// falls only while the backlog would last this long, and is otherwise the highest since then.
+const SATURATED: Duration = Duration::from_secs(4);
 /// A shorter measurement may have met only a stall, and holds up no flood.
 const SETTLED: Duration = Duration::from_millis(250);
 
@@ -120,9 +123,10 @@ struct Debt {
     is_settled: bool,
 }
 
-/// Both sums fade with busy time.
 #[derive(Clone, Copy, Default)]
 struct Rate {
+    routes_per_s: f64,
+    /// Both sums fade with busy time.
     routes: f64,
     busy_s: f64,
     /// How many sessions shared export when it was last measured.
@@ -221,7 +225,8 @@ impl Meter {
                 let is_busy = peer.lacking + in_tcp >= BUSY_ROUTES && !is.waits_for_peer;
                 (peer.rate, peer.lacking) = (old.rate, peer.lacking + peer.unsent);
                 if is_busy && !is_held {
-                    peer.rate.add(in_tcp - peer.unsent, length, self.sessions);
+                    peer.rate
+                        .add((in_tcp - peer.unsent, peer.lacking), length, self.sessions);
                 }
             }
             self.peers.insert(peer.sample.session, peer);
@@ -278,17 +283,32 @@ impl Debt {
 }
 
 impl Rate {
-    fn add(&mut self, routes: f64, length: Duration, sessions: usize) {
-        let kept = (-length.div_duration_f64(WINDOW)).exp();
+    fn add(&mut self, (sent, lacking): (f64, f64), length: Duration, sessions: usize) {
+        let (kept, share) = (
+            (-length.div_duration_f64(WINDOW)).exp(),
+            self.share(sessions),
+        );
+        let (routes, busy_s) = (
+            kept * self.routes * share + sent,
+            kept * self.busy_s + length.as_secs_f64(),
+        );
+        let (before, lately) = (
+            self.routes_per_s * share,
+            routes / busy_s.max(f64::MIN_POSITIVE),
+        );
+        // One tick can catch a step that took several.
+        let may_fall =
+            self.busy_s < SETTLED.as_secs_f64() || lacking >= lately * SATURATED.as_secs_f64();
         *self = Rate {
-            routes: kept * self.routes * self.share(sessions) + routes,
-            busy_s: kept * self.busy_s + length.as_secs_f64(),
+            routes_per_s: if may_fall { lately } else { lately.max(before) },
+            routes,
+            busy_s,
             sessions,
         };
     }
 
     fn routes_per_s(&self, sessions: usize) -> Option<f64> {
-        (self.busy_s > 0.0).then(|| self.routes / self.busy_s * self.share(sessions))
+        (self.busy_s > 0.0).then(|| self.routes_per_s * self.share(sessions))
     }
 
     /// Sessions that have come since the measurement are taken to cost as much as the others.
@@ -393,7 +413,15 @@ mod tests {
         bench.sessions *= 4;
         bench.run(1, [0; 3], true);
         assert_eq!(bench.most(), Some(500));
-        bench.run(120, [0, 250, 250], false);
+        bench.run(120, [250; 3], false);
         assert!(bench.most() < Some(110));
+    }
+
+    #[test]
+    fn a_peer_that_keeps_up_with_less_keeps_its_rate() {
+        let mut bench = Bench::new();
+        bench.run(10, [10_000; 3], false);
+        bench.run(200, [2000; 3], false);
+        assert_eq!(bench.most(), Some(4000));
     }
 }

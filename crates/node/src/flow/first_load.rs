@@ -23,7 +23,7 @@ const LONGEST_DECIDING: Duration = Duration::from_secs(5);
 /// Input without a flood's label is gathered while they grow in every such period.
 const PAUSE: Duration = Duration::from_millis(200);
 /// With fewer sessions a node gains little from their sharing. It then delays no change but those of floods.
-const CROWD: usize = 32;
+const CROWD: usize = 12;
 
 /// What a node sees at a tick.
 #[derive(Clone, Copy, Default)]
