@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, TableLike, Value, value};
 
-use crate::{Config, Error, NodeAddresses};
+use crate::{Config, Error, NodeAddress, NodeAddresses};
 
 /// A `[[node]]` entry that is to be added.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -16,7 +16,7 @@ pub struct NewNode {
     /// Its name.
     pub name: String,
     /// Where other nodes reach it.
-    pub address: SocketAddr,
+    pub address: NodeAddress,
     /// The same on a second network, if it has one.
     pub second_address: Option<SocketAddr>,
     /// Where its HTTP API listens, if not at the default.
@@ -89,7 +89,7 @@ impl Config {
         kept: &[NodeAddresses],
     ) -> Result<Config, Error> {
         let has_moved = |old: &crate::Node| {
-            (kept.iter()).any(|it| it.name == old.name && it.address.ip() != old.address.ip())
+            (kept.iter()).any(|it| it.name == old.name && it.address.host() != old.address.host())
         };
         let mut lasting = (self.nodes.iter()).filter(|it| present.node(&it.name).is_some());
         let have_all_moved = lasting.all(has_moved);
@@ -358,13 +358,13 @@ fn set_addresses(document: &mut DocumentMut, moved: &[NodeAddresses]) -> Option<
         let Some(node) = moved.iter().find(|it| it.name == name) else {
             continue;
         };
-        set_address(entry, "address", Some(node.address));
+        set_address(entry, "address", Some(&node.address));
         set_address(entry, "second_address", node.second_address);
     }
     Some(())
 }
 
-fn set_address(entry: &mut dyn TableLike, key: &str, address: Option<SocketAddr>) {
+fn set_address(entry: &mut dyn TableLike, key: &str, address: Option<impl ToString>) {
     let Some(address) = address else {
         entry.remove(key);
         return;

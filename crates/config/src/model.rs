@@ -62,7 +62,7 @@ pub struct Node {
     /// Its name, which is also the name in its certificate.
     pub name: String,
     /// Where other nodes reach it.
-    pub address: SocketAddr,
+    pub address: crate::NodeAddress,
     /// Where they reach it while the network of that address has failed.
     pub second_address: Option<SocketAddr>,
     /// Where its HTTP API listens.

@@ -11,7 +11,7 @@ use toml_parser::lexer::TokenKind;
 
 use crate::build::DEFAULT_CERTIFICATES;
 use crate::file::{self, Cluster};
-use crate::{Config, Footprint, Node};
+use crate::{Config, Footprint, Node, NodeAddress};
 
 /// Stands in for the file's own, which may be what is wrong.
 const ANY_ROUTER: &str = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
@@ -124,11 +124,11 @@ impl OwnFile {
 }
 
 /// The names and addresses of the nodes in a valid configuration. Its other tables are not parsed, as they may be long.
-pub fn nodes_of(text: &str) -> Option<Vec<(String, SocketAddr)>> {
+pub fn nodes_of(text: &str) -> Option<Vec<(String, NodeAddress)>> {
     #[derive(Deserialize)]
     struct Entry {
         name: String,
-        address: SocketAddr,
+        address: NodeAddress,
     }
     let nodes = entries_of::<Entry>(text)?.into_iter();
     Some(nodes.map(|it| (it.name, it.address)).collect())
@@ -140,7 +140,7 @@ pub struct NodeAddresses {
     /// Its name.
     pub name: String,
     /// Its address on the first network.
-    pub address: SocketAddr,
+    pub address: NodeAddress,
     /// The same on a second network, if it has one.
     pub second_address: Option<SocketAddr>,
 }

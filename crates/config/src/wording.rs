@@ -5,7 +5,7 @@ use toml_parser::lexer::TokenKind;
 
 /// By how the library's message begins: the problem, and the remedy unless the message has a better one.
 #[rustfmt::skip]
-const MESSAGES: [(&str, &str, Option<&str>); 22] = [
+const MESSAGES: [(&str, &str, Option<&str>); 23] = [
     ("invalid type: string", "this value is text", None),
     ("invalid type: integer", "this value is a number", None),
     ("invalid type: floating point", "this number has a point in it", None),
@@ -18,6 +18,7 @@ const MESSAGES: [(&str, &str, Option<&str>); 22] = [
     ("wanted ", "this is not one of the choices", Some("write one of the words that docs/configuration.md lists for it, in quotes")),
     ("invalid IPv4 address", "this is not an IPv4 address", Some("write it like \"192.0.2.1\"")),
     ("invalid IP address", "this is not an IP address", Some("write it like \"192.0.2.1\" or \"2001:db8::1\", without a length")),
+    ("invalid node address", "this is not an address with a port", Some("write it like \"192.0.2.1:7179\", \"[2001:db8::1]:7179\" or \"n0.example.net:7179\"")),
     ("invalid socket address", "this is not an address with a port", Some("write it like \"192.0.2.1:7179\" or \"[2001:db8::1]:7179\"")),
     ("string values must be quoted", "this value is neither a number nor in quotes", Some("put text in \"quotes\", and write numbers without a unit")),
     ("unexpected key or value", "something follows the value on this line", Some("give each key a line, write numbers without commas, and begin a comment with #")),

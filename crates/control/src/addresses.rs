@@ -4,23 +4,22 @@
 //! but two nodes whose addresses are both wrong there cannot connect again.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use cluster::{Map, NodeId};
-use config::{Config, NodeAddresses};
+use config::{Config, NodeAddress, NodeAddresses};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The `address` on which each node was last known to listen, by name.
-pub type Listening = BTreeMap<String, SocketAddr>;
+pub type Listening = BTreeMap<String, NodeAddress>;
 
 /// A node in service that does not listen on the `address` that the configuration gives it.
 #[allow(missing_docs)]
 #[derive(Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WrongAddress {
     pub node: String,
-    pub configured: SocketAddr,
-    pub listening: SocketAddr,
+    pub configured: NodeAddress,
+    pub listening: NodeAddress,
 }
 
 impl std::fmt::Display for WrongAddress {
@@ -42,11 +41,11 @@ impl std::fmt::Display for WrongAddress {
 pub fn wrong(config: &Config, map: &Map, listening: &Listening) -> Vec<WrongAddress> {
     let check = |node: &config::Node| {
         map.tenure(NodeId::of(&node.name))?;
-        let listening = *listening.get(&node.name)?;
-        (config.nodes.len() > 1 && listening != node.address).then(|| WrongAddress {
+        let listening = listening.get(&node.name)?;
+        (config.nodes.len() > 1 && *listening != node.address).then(|| WrongAddress {
             node: node.name.clone(),
-            configured: node.address,
-            listening,
+            configured: node.address.clone(),
+            listening: listening.clone(),
         })
     };
     config.nodes.iter().filter_map(check).collect()
@@ -69,9 +68,9 @@ pub fn kept_by_rollback(
         (keeps_first || keeps_second).then(|| NodeAddresses {
             name: node.name.clone(),
             address: if keeps_first {
-                node.address
+                node.address.clone()
             } else {
-                before.address
+                before.address.clone()
             },
             second_address: node.second_address,
         })

@@ -4,11 +4,11 @@
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::Settings;
-use config::Config;
+use config::{Config, NodeAddress};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -98,7 +98,7 @@ pub struct History {
     repeats: Vec<(usize, Revision)>,
     /// The nodes that have been removed, or have left an address, the newest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    former: Vec<(String, SocketAddr)>,
+    former: Vec<(String, NodeAddress)>,
     /// An earlier release drops this, and may have dropped those too.
     has_all_former: bool,
     /// Who changed which settings.
@@ -223,14 +223,20 @@ impl History {
 
     /// Notes the nodes that a change removes or moves, or brings back. A name that is used again elsewhere leaves its old machine behind.
     pub fn note_nodes(&mut self, old: &Config, new: &Config) {
-        let before = old.nodes.iter().map(|it| (it.name.clone(), it.address));
+        let before = old
+            .nodes
+            .iter()
+            .map(|it| (it.name.clone(), it.address.clone()));
         self.former.splice(..0, before);
-        let present = new.nodes.iter().map(|it| (it.name.clone(), it.address));
+        let present = new
+            .nodes
+            .iter()
+            .map(|it| (it.name.clone(), it.address.clone()));
         self.complete_former(present.collect());
     }
 
     /// Takes out the `present` nodes, and adds from the earlier texts what an earlier release may have dropped.
-    fn complete_former(&mut self, mut present: BTreeSet<(String, SocketAddr)>) {
+    fn complete_former(&mut self, mut present: BTreeSet<(String, NodeAddress)>) {
         if !std::mem::replace(&mut self.has_all_former, true) {
             let texts = self.earlier.iter().map(|(_, text)| text.as_str());
             (self.former).extend(texts.filter_map(config::nodes_of).flatten());
@@ -363,11 +369,11 @@ pub fn history_id(settings: &Settings) -> Option<u32> {
 }
 
 /// The names and addresses of the nodes that were removed before these settings.
-pub fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
+pub fn former_nodes(settings: &Settings) -> Vec<(String, NodeAddress)> {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Part {
-        former: Vec<(String, SocketAddr)>,
+        former: Vec<(String, NodeAddress)>,
         has_all_former: bool,
     }
     let part: Part = serde_json::from_str(&settings.history).unwrap_or_default();

@@ -85,7 +85,7 @@ pub fn carry_on(
         let is_elsewhere = |new: &&NodeAddresses| {
             config
                 .node(&new.name)
-                .is_some_and(|old| old.address.ip() != new.address.ip())
+                .is_some_and(|old| old.address.host() != new.address.host())
         };
         let elsewhere = Vec::from_iter(moved.iter().filter(is_elsewhere).map(|it| it.name.clone()));
         let mut new = config.with_addresses(moved)?;

@@ -493,10 +493,10 @@ fn require_kept_costs(old: &Config, new: &Config) -> Result<(), Refused> {
     )))
 }
 
-fn membership(config: &Config) -> BTreeMap<&str, (SocketAddr, Option<SocketAddr>)> {
+fn membership(config: &Config) -> BTreeMap<&str, (&config::NodeAddress, Option<SocketAddr>)> {
     let nodes = config.nodes.iter();
     nodes
-        .map(|it| (&*it.name, (it.address, it.second_address)))
+        .map(|it| (&*it.name, (&it.address, it.second_address)))
         .collect()
 }
 

@@ -267,10 +267,12 @@ fn require_stopped(known: &[NodeAddresses], staying: &[NodeAddresses]) -> anyhow
     let stays = |node: &NodeAddresses| {
         staying
             .iter()
-            .any(|it| (&it.name, it.address) == (&node.name, node.address))
+            .any(|it| (&it.name, &it.address) == (&node.name, &node.address))
     };
     let left_out = known.iter().filter(|it| !stays(it)).flat_map(|node| {
-        let both = [node.address].into_iter().chain(node.second_address);
+        // A name that no longer resolves is like a machine that does not answer.
+        let first = crate::links::resolve(&node.address).unwrap_or_default();
+        let both = first.into_iter().chain(node.second_address);
         both.map(move |address| (&node.name, address))
     });
     let running = (BTreeSet::from_iter(left_out).into_iter())
@@ -302,7 +304,7 @@ fn refuse_outdated(
             continue;
         };
         let has_left_first =
-            node.address != saved.address && former.contains(&(name.clone(), node.address));
+            node.address != saved.address && former.contains(&(name.clone(), node.address.clone()));
         let has_left_second = node.second_address != saved.second_address
             && (earlier.iter())
                 .any(|it| it.name == *name && it.second_address == node.second_address);
@@ -313,9 +315,9 @@ fn refuse_outdated(
                  {added}; correct the file, or if {name} has lost that again, add --moved-back {name}"
             );
         }
-        let first = has_left_first.then_some((node.address, Some(saved.address)));
-        let second =
-            (node.second_address.filter(|_| has_left_second)).map(|it| (it, saved.second_address));
+        let first = has_left_first.then(|| (node.address.clone(), Some(saved.address)));
+        let second = (node.second_address.filter(|_| has_left_second))
+            .map(|it| (it.into(), saved.second_address.map(Into::into)));
         if let Some((address, saved)) = first.or(second) {
             let change = saved.map_or("given that up".to_owned(), |it| format!("moved to {it}"));
             bail!(

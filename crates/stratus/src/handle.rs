@@ -65,12 +65,25 @@ pub(crate) fn node_stats(parts: Vec<Stats>) -> Stats {
 }
 
 impl Handle {
-    pub(crate) fn note_address(&self, name: &str, address: SocketAddr) {
+    pub(crate) fn note_address(&self, name: &str, address: config::NodeAddress) {
         let mut all = self
             .listening
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         all.insert(name.to_owned(), address);
+    }
+
+    /// A node's `address`, or if that is a name, the IP address at which the node was last linked.
+    pub(crate) fn locate(&self, node: &config::Node) -> Option<SocketAddr> {
+        if let config::NodeAddress::Ip(address) = node.address {
+            return Some(address);
+        }
+        let listening = self
+            .listening
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let address = listening.get(&node.name).unwrap_or(&node.address);
+        self.dialer.get()?.names.last_seen(address)
     }
 
     /// Runs `action` on the control thread.

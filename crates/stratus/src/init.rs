@@ -7,16 +7,16 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::Write,
-    net::{IpAddr, Ipv4Addr},
+    net::{Ipv4Addr, SocketAddr},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
-use config::{Config, Node};
+use config::{Config, Node, NodeAddress};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData, SanType,
+    KeyUsagePurpose, PublicKeyData,
 };
 use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
@@ -25,7 +25,7 @@ use rustls::{
 
 use crate::{
     api::{ADMIN_TOKEN, READER_TOKEN},
-    links::certificate_name,
+    links::{certificate_name, is_certificate_name},
 };
 
 const FIRST_CONFIGURATION: &str = include_str!("first.toml");
@@ -42,8 +42,10 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
     let config = Config::load(path)?;
     let folder = &config.certificates;
     // A client of the API knows a node by its address, not by its name.
-    let addresses =
-        |node: &Node| vec![node.address.ip(), node.api.ip(), Ipv4Addr::LOCALHOST.into()];
+    let addresses = |node: &Node| {
+        let local = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        vec![node.address.clone(), node.api.into(), local.into()]
+    };
     let nodes = config
         .nodes
         .iter()
@@ -65,7 +67,7 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
 /// Makes the authority if `folder` has none, and a certificate for each node that has none.
 pub(crate) fn make_certificates<'a>(
     folder: &Path,
-    nodes: impl Iterator<Item = (&'a str, Vec<IpAddr>)>,
+    nodes: impl Iterator<Item = (&'a str, Vec<NodeAddress>)>,
 ) -> anyhow::Result<()> {
     if !has_certificate(folder, "ca")? {
         make_authority(folder)?;
@@ -75,12 +77,15 @@ pub(crate) fn make_certificates<'a>(
             continue;
         }
         let authority = load_authority(folder)?;
-        let mut params = CertificateParams::new([certificate_name(name)?.to_str().into_owned()])?;
-        let addresses = BTreeSet::from_iter(addresses).into_iter();
-        let addresses = addresses.filter(|address| !address.is_unspecified());
-        params
-            .subject_alt_names
-            .extend(addresses.map(SanType::IpAddress));
+        let is_specified =
+            |it: &&NodeAddress| it.literal_ip().is_none_or(|ip| !ip.is_unspecified());
+        let hosts = addresses.iter().filter(is_specified);
+        let mut hosts =
+            BTreeSet::from_iter(hosts.map(|it| it.host().trim_end_matches('.').to_owned()));
+        // Such a name would let this node pass for another.
+        hosts.retain(|host| !is_certificate_name(host));
+        let own = certificate_name(name)?.to_str().into_owned();
+        let mut params = CertificateParams::new(Vec::from_iter([own].into_iter().chain(hosts)))?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.extended_key_usages = vec![
             ExtendedKeyUsagePurpose::ServerAuth,

@@ -1,11 +1,12 @@
 //! The nodes, and how packets are steered to them.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use super::check_password;
 use crate::check::{Checked, as_number, one_of_each_family, range, require, two_of_each_family};
 use crate::file::{self, At, File};
-use crate::{Mode, Node, Router, Steering};
+use crate::{Mode, Node, NodeAddress, Router, Steering};
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 
@@ -73,7 +74,7 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
 
 pub(super) fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
     let mut nodes: Vec<Node> = Vec::new();
-    let mut addresses = std::collections::BTreeSet::new();
+    let mut addresses = BTreeSet::new();
     for written in &file.node {
         let name = &written.name;
         require(
@@ -86,39 +87,56 @@ pub(super) fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
         )?;
         if let Some(second) = &written.second_address {
             require(
-                second.ip() != written.address.ip(),
+                Some(second.ip()) != written.address.literal_ip(),
                 second,
                 "this is the node's first address again",
                 "give its address on another network",
             )?;
         }
-        for address in written.addresses() {
-            require(
-                addresses.insert(**address),
-                address,
-                "two nodes have this address",
-                "give each node its own",
-            )?;
-            require(
-                !router.addresses.contains(&address.ip()),
-                address,
-                "no node may own a service address",
-                "give the node's own address; Stratus answers for the service address by itself",
-            )?;
+        claim_address(&written.address, router, &mut addresses)?;
+        if let Some(second) = &written.second_address {
+            claim_address(second, router, &mut addresses)?;
         }
         nodes.push(node(written, &file.steering, router)?);
     }
     Ok(nodes)
 }
 
+fn claim_address<A: Clone + Into<NodeAddress>>(
+    written: &At<A>,
+    router: &Router,
+    taken: &mut BTreeSet<NodeAddress>,
+) -> Checked<()> {
+    let address: NodeAddress = A::clone(written).into();
+    let (ip, port) = (address.literal_ip(), address.port());
+    require(
+        taken.insert(address),
+        written,
+        "two nodes have this address",
+        "give each node its own",
+    )?;
+    require(
+        ip.is_none_or(|ip| !router.addresses.contains(&ip)),
+        written,
+        "no node may own a service address",
+        "give the node's own address; Stratus answers for the service address by itself",
+    )?;
+    require(
+        ip.is_none_or(|ip| !ip.is_unspecified()) && port != 0,
+        written,
+        "other nodes cannot connect to this address",
+        "write it like 192.0.2.10:7179",
+    )
+}
+
 /// The holder of an ingress address answers ARP for it, and so would take it from its owner.
 pub(super) fn require_unused_doors(file: &File, nodes: &[Node]) -> Checked<()> {
     for door in &file.steering.doors {
         let uses = |node: &&Node| {
-            let mut own = [node.address, node.api]
-                .into_iter()
-                .chain(node.second_address);
-            own.any(|it| it.ip() == **door) || node.gateways.contains(door)
+            let mut own = [node.api].into_iter().chain(node.second_address);
+            own.any(|it| it.ip() == **door)
+                || node.address.literal_ip() == Some(**door)
+                || node.gateways.contains(door)
         };
         if let Some(node) = nodes.iter().find(uses) {
             let problem = format!(
@@ -144,14 +162,6 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
         "this cannot be a node's name, which also names its certificate",
         "use up to 63 letters, digits and inner hyphens, beginning with a letter; not `ca`",
     )?;
-    for address in written.addresses() {
-        require(
-            !address.ip().is_unspecified() && address.port() != 0,
-            address,
-            "other nodes cannot connect to this address",
-            "write it like 192.0.2.10:7179",
-        )?;
-    }
     let interface = written.interface.as_ref().or(steering.interface.as_ref());
     let interface = interface.ok_or_else(|| {
         let remedy = "set `interface` in [steering], or for this node";
@@ -187,7 +197,7 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
     Ok(Node {
         threads: written.threads.as_deref().copied(),
         name: name.to_string(),
-        address: *written.address,
+        address: NodeAddress::clone(&written.address),
         second_address: written.second_address.as_deref().copied(),
         api: written.api.unwrap_or(DEFAULT_API),
         zone: written.zone.clone(),

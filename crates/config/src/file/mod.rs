@@ -233,9 +233,9 @@ pub(crate) struct Steering {
 pub(crate) struct Node {
     /// Letters, digits and hyphens.
     pub(crate) name: At<String>,
-    /// The address and TCP port at which other nodes reach it.
-    pub(crate) address: At<SocketAddr>,
-    /// The same on another network, which they use while the first has failed. It holds from the node's next start.
+    /// The IP address or DNS name, and the port, at which other nodes reach it.
+    pub(crate) address: At<crate::NodeAddress>,
+    /// An IP address and port on another network, which they use while the first has failed. It holds from the node's next start.
     pub(crate) second_address: Option<At<SocketAddr>>,
     /// Where its HTTP API listens. Default: "127.0.0.1:7180".
     pub(crate) api: Option<SocketAddr>,
@@ -248,12 +248,6 @@ pub(crate) struct Node {
     pub(crate) interface: Option<String>,
     /// Its next hops towards peers, if not those of `steering`. In `routed` mode, its rack's one or two routers.
     pub(crate) gateways: Option<At<Vec<IpAddr>>>,
-}
-
-impl Node {
-    pub(crate) fn addresses(&self) -> impl Iterator<Item = &At<SocketAddr>> {
-        [&self.address].into_iter().chain(&self.second_address)
-    }
 }
 
 /// The cost of reaching each next hop.

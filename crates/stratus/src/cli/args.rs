@@ -406,10 +406,10 @@ pub(super) enum Node {
     Add {
         /// The node's name
         name: String,
-        /// Where other nodes reach it
+        /// Where other nodes reach it: an IP address or a DNS name, and a port
         #[arg(value_name = "ADDRESS:PORT")]
-        address: SocketAddr,
-        /// The same on a second network, for while the first has failed
+        address: config::NodeAddress,
+        /// An IP address and port on a second network, for while the first has failed
         #[arg(long, value_name = "ADDRESS:PORT")]
         second_address: Option<SocketAddr>,
         /// Its failure zone

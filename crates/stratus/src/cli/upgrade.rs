@@ -139,11 +139,15 @@ async fn rpki_state(file: PathBuf, id: String) -> anyhow::Result<String> {
     let apis = config
         .nodes
         .iter()
-        .map(|it| match it.api.ip().is_unspecified() {
-            true => SocketAddr::new(it.address.ip(), it.api.port()),
-            false => it.api,
+        .flat_map(|it| match it.api.ip().is_unspecified() {
+            true => (crate::links::resolve(&it.address).into_iter().flatten())
+                .map(|address| SocketAddr::new(address.ip(), it.api.port()))
+                .collect(),
+            false => vec![it.api],
         });
-    let each = BTreeSet::from_iter(apis).into_iter().map(|api| {
+    let apis = BTreeSet::from_iter(apis);
+    anyhow::ensure!(!apis.is_empty(), "no node's name resolves");
+    let each = apis.into_iter().map(|api| {
         let answer = tokio::time::timeout(API_TIMEOUT, ask(api));
         Box::pin(async move {
             // The client's own advice is about --api and --credentials, which this command ignores.

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use config::NodeAddress;
 use socket2::{Domain, Socket, Type};
 use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::timeout_at};
 
@@ -21,26 +22,34 @@ pub(super) const RETURN_AFTER: Duration = Duration::from_secs(10);
 /// One call sends so many SYNs on a path, a `CALL_INTERVAL` apart, and ends before the kernel would resend the first.
 const SYNS_PER_CALL: usize = 9;
 
-/// Where a node listens to the others.
+/// Where a node listens to the others. As it is configured, the first may be a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Addresses {
-    pub(crate) first: SocketAddr,
+pub(crate) struct Addresses<First = SocketAddr> {
+    pub(crate) first: First,
     pub(crate) second: Option<SocketAddr>,
 }
 
-impl From<SocketAddr> for Addresses {
-    fn from(first: SocketAddr) -> Addresses {
+impl<First> From<First> for Addresses<First> {
+    fn from(first: First) -> Self {
         let second = None;
         Addresses { first, second }
     }
 }
 
-impl Addresses {
-    pub(crate) fn of(node: &config::Node) -> Addresses {
-        let (first, second) = (node.address, node.second_address);
+impl Addresses<NodeAddress> {
+    pub(crate) fn of(node: &config::Node) -> Self {
+        let (first, second) = (node.address.clone(), node.second_address);
         Addresses { first, second }
     }
 
+    /// These addresses, with the first resolved.
+    pub(super) fn at(&self, first: SocketAddr) -> Addresses {
+        let second = self.second;
+        Addresses { first, second }
+    }
+}
+
+impl Addresses {
     pub(crate) fn iter(self) -> impl Iterator<Item = SocketAddr> {
         [self.first].into_iter().chain(self.second)
     }

@@ -19,6 +19,12 @@ pub(crate) fn certificate_name(node: &str) -> anyhow::Result<ServerName<'static>
         .with_context(|| format!("{node:?} cannot name a certificate; use letters, digits and `-`"))
 }
 
+/// Whether a host's name has the form by which certificates name nodes.
+pub(crate) fn is_certificate_name(host: &str) -> bool {
+    host.split_once('.')
+        .is_some_and(|(_, domain)| domain == "stratus")
+}
+
 /// Whether a certificate, already known to be genuine, is that node's.
 pub(super) fn names(certificate: &CertificateDer<'_>, node: &str) -> bool {
     match (

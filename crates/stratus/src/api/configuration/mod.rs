@@ -172,8 +172,10 @@ impl Api {
                 .node(&node.name)
                 .filter(|it| it.address != node.address)?;
             let address = match map.tenure(NodeId::of(&node.name)) {
-                Some(_) => *lock(&self.handle.listening).get(&node.name)?,
-                None => (self.finds(&node.name, node.address).await).then_some(node.address)?,
+                Some(_) => lock(&self.handle.listening).get(&node.name)?.clone(),
+                None => {
+                    (self.finds(&node.name, &node.address).await).then(|| node.address.clone())?
+                }
             };
             Some((node.name.clone(), address))
         };
@@ -206,7 +208,7 @@ impl Api {
         let find = async |node: &config::Node| {
             let listens = match told.iter().find(|it| it.0 == NodeId::of(&node.name)) {
                 Some(&(_, address)) => node.second_address == address,
-                None => self.finds(&node.name, node.second_address?).await,
+                None => self.finds(&node.name, &node.second_address?.into()).await,
             };
             listens.then(|| node.name.clone())
         };
@@ -217,7 +219,7 @@ impl Api {
         Ok(join_all(all).await.into_iter().flatten().collect())
     }
 
-    async fn finds(&self, name: &str, address: std::net::SocketAddr) -> bool {
+    async fn finds(&self, name: &str, address: &config::NodeAddress) -> bool {
         let call = self.handle.dialer.get().map(|it| it.finds(name, address));
         timeout(CALL_TIMEOUT, OptionFuture::from(call)).await == Ok(Some(true))
     }

@@ -5,7 +5,10 @@ use super::*;
 /// Tells n0 what the dialer would have found.
 fn listen_on(bench: &Bench, port: u16) {
     for n in 0..3 {
-        (bench.api(0).handle).note_address(&format!("n{n}"), ([10, 0, 0, n], port).into());
+        (bench.api(0).handle).note_address(
+            &format!("n{n}"),
+            format!("10.0.0.{n}:{port}").parse().unwrap(),
+        );
     }
 }
 
@@ -28,7 +31,7 @@ async fn a_rollback_keeps_the_addresses_to_which_the_nodes_have_moved() {
     let text = moved.clone() + "[policy.p]\n";
     _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
     listen_on(&bench, 7179);
-    (bench.api(0).handle).note_address("n1", ([10, 0, 0, 1], 7279).into());
+    (bench.api(0).handle).note_address("n1", "10.0.0.1:7279".parse().unwrap());
     for dry_run in [true, false] {
         assert_eq!(
             roll_back(&mut bench, 1, dry_run).await.kept_addresses,
@@ -59,7 +62,7 @@ async fn addresses_on_which_no_node_listens_degrade_the_cluster_until_they_are_r
 #[tokio::test(start_paused = true)]
 async fn a_rollback_keeps_the_new_address_of_a_node_that_is_still_off() {
     let mut bench = Bench::running(3).await;
-    (bench.api(0).handle).note_address("n2", ([127, 0, 0, 2], 1).into());
+    (bench.api(0).handle).note_address("n2", "127.0.0.2:1".parse().unwrap());
     bench.kill(2);
     bench.run(3).await;
     for address in ["127.0.0.2:1", "127.0.0.2:2"] {

@@ -8,7 +8,7 @@ use handover::{Error, Reply, Result, Status, Step, parse, request::Question, ste
 use tokio::time::Instant;
 
 use crate::{
-    links::Tls,
+    links::{Tls, resolve},
     upgrade::channel::{Client, addresses_of},
 };
 
@@ -44,14 +44,20 @@ impl Side {
         let config = config::Config::load_old(file, usize::MAX)?;
         let unknown = || format!("{} has no [[node]] named {node:?}", file.display());
         config.node(node).with_context(unknown)?;
-        let addresses = config.nodes.iter().flat_map(|node| {
-            let both = [node.address].into_iter().chain(node.second_address);
-            both.map(|it| (node.name.clone(), it))
-        });
+        // One node is enough, as it tells where the others are.
+        let (mut addresses, mut failure) = (Vec::new(), None);
+        for node in &config.nodes {
+            let first = resolve(&node.address).map_err(|error| failure = Some(error));
+            let both = first.into_iter().flatten().chain(node.second_address);
+            addresses.extend(both.map(|it| (node.name.clone(), it)));
+        }
+        if let Some(error) = failure.filter(|_| addresses.is_empty()) {
+            return Err(error.context(format!("cannot find the {word} cluster")));
+        }
         Ok(Side {
             word,
             tls: Tls::load(&config.certificates, node)?,
-            addresses: addresses.collect(),
+            addresses,
             attempt,
             status: Status::default(),
             last_offer: 0,

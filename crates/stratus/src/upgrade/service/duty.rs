@@ -63,9 +63,26 @@ impl Service {
 
     pub(super) async fn status(&self) -> Result<Reply> {
         let ((status, map), (_, config)) = (self.proved().await?, self.view().await?);
-        let node = |it: &config::Node| handover::Node {
+        // Every release reads these as IP addresses. A node that was never seen cannot be asked anyway.
+        let (mut located, mut unseen) = (Vec::new(), Vec::new());
+        for node in &config.nodes {
+            match self.handle.locate(node) {
+                Some(address) => located.push((node, address)),
+                None => unseen.push(&node.name),
+            }
+        }
+        if let Some(name) = unseen
+            .iter()
+            .find(|it| map.tenure(NodeId::of(it)).is_some())
+        {
+            return Err(failed(format!(
+                "{} has no link to {name} yet",
+                self.handle.name
+            )));
+        }
+        let node = |(it, address): (&config::Node, std::net::SocketAddr)| handover::Node {
             name: it.name.clone(),
-            address: it.address.to_string(),
+            address: address.to_string(),
             second_address: it.second_address.map(|it| it.to_string()),
             is_in_service: map.tenure(NodeId::of(&it.name)).is_some(),
             mac: (map.nodes.get(&NodeId::of(&it.name)))
@@ -91,7 +108,7 @@ impl Service {
             cluster: status.cluster.to_string(),
             release: crate::VERSION.to_owned(),
             protocol: crate::links::PROTOCOL_VERSION,
-            nodes: config.nodes.iter().map(node).collect(),
+            nodes: located.into_iter().map(node).collect(),
             configuration_version: map.settings_version,
             obstacles: obstacles(&status, &map, &config),
             is_routed: config.steering.mode == config::Mode::Routed,

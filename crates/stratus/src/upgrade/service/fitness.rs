@@ -48,7 +48,9 @@ impl Service {
             return Ok(());
         };
         let (map, config) = self.view().await?;
-        let own = config.node(&self.handle.name).map(|it| it.address.ip());
+        let own = config
+            .node(&self.handle.name)
+            .and_then(|it| Some(self.handle.locate(it)?.ip()));
         match &map.duty {
             Duty::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own) => {
                 Err(refused(lack))
