@@ -1,6 +1,6 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: audit bench build cases deb demo fuzz scale test
+.PHONY: audit bench build cases deb demo fuzz image scale test
 
 # The outside check, as root. PARTS names some of its parts; all of them take about 25 minutes.
 audit:
@@ -38,6 +38,12 @@ SECONDS ?= 120
 fuzz:
 	@scripts/need.sh fuzz
 	scripts/fuzz.sh $(SECONDS)
+
+# Builds the container image, and runs it under Kubernetes' control plane, as root.
+image:
+	@scripts/need.sh image
+	testing/image/build.sh
+	PATH=$$PATH:/usr/sbin:/sbin:$(CURDIR)/target/image/kubernetes/bin testing/image/check.py
 
 # The full sizes that CI cannot run, on 32 cores, in about 11 minutes. PARTS names some; RECORD=1 renews their baseline.
 scale:

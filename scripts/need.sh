@@ -15,6 +15,9 @@ elif [ "$1" = cases ]; then
     needs="$needs bird:bird2 go:golang-go python3:python3"
 elif [ "$1" = fuzz ]; then
     needs="$needs c++:build-essential"
+elif [ "$1" = image ]; then
+    needs="$needs bird:bird2 buildah:buildah curl:curl debootstrap:debootstrap dnsmasq:dnsmasq-base openssl:openssl"
+    needs="$needs python3:python3 sysctl:procps"
 elif [ "$1" = scale ]; then
     needs="$needs python3:python3"
 elif [ "$1" = bench ]; then
@@ -35,6 +38,15 @@ fi
 # Unoptimised, it builds in a third of the time, and is quick enough.
 if [ "$1" = test ] && ! cargo deny --version >/dev/null 2>&1; then
     CARGO_PROFILE_DEV_DEBUG=false cargo install --locked --debug cargo-deny@0.22.3
+fi
+
+# Debian has no API server.
+kubernetes=$PWD/target/image/kubernetes
+if [ "$1" = image ] && ! (PATH=$PATH:$kubernetes/bin && command -v kube-apiserver >/dev/null); then
+    micromamba create -qy -p "$kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 etcd || {
+        echo "Install micromamba, or put etcd, kubectl and Kubernetes' servers on PATH." >&2
+        exit 1
+    }
 fi
 
 missing=

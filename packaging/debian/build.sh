@@ -18,7 +18,7 @@ install -Dm644 packaging/default "$root/etc/default/stratus"
 
 share=$root/usr/share
 install -Dm644 LICENSE "$share/doc/stratus/copyright"
-cp -r CHANGELOG.md docs examples packaging/monitoring "$share/doc/stratus"
+packaging/debian/manual.sh "$share/doc/stratus"
 mkdir -p "$share/man/man1"
 $program manual "$share/man/man1"
 gzip -9n "$share"/man/man1/*
