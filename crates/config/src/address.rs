@@ -27,12 +27,6 @@ impl NodeAddress {
         }
     }
 
-    /// Its IP address. A name has the unspecified one of IPv6.
-    pub fn ip(&self) -> IpAddr {
-        self.literal_ip()
-            .unwrap_or(std::net::Ipv6Addr::UNSPECIFIED.into())
-    }
-
     /// Its IP address or name, without the port.
     pub fn host(&self) -> String {
         match self {

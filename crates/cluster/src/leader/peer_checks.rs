@@ -6,8 +6,8 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::view::View;
-use crate::health::{Fault, PeerCensus, silent_by_chance};
-use crate::safety::state::{Command, PeerCheck};
+use crate::faults::{Fault, PeerCensus, silent_by_chance};
+use crate::raft::state::{Command, PeerCheck};
 use crate::timing::clock::Moment;
 use crate::timing::{CONVERGENCE, IN_FLIGHT, INGRESS_FAILOVER, RECENT};
 
@@ -104,9 +104,9 @@ impl Stage {
             let is_heard = is_known && census.probes == map.peer_probes;
             return is_heard.then_some(PeerCheck::Done);
         }
-        self.ingress_left = (!map.doors.contains(&node)).then(|| self.ingress_left.unwrap_or(now));
+        self.ingress_left = (!map.vips.contains(&node)).then(|| self.ingress_left.unwrap_or(now));
         // Until then a peer's answer may still come in through the node.
-        let delay = if map.doors.is_empty() {
+        let delay = if map.vips.is_empty() {
             CONVERGENCE
         } else {
             IN_FLIGHT

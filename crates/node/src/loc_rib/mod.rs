@@ -17,10 +17,10 @@ use cluster::{Event, LogIndex, Map, NodeId, Progress, Request};
 use config::Config;
 
 use crate::budget::Budget;
-use crate::bus::messages::{ToApplying, ToDeciding, ToExporting, ToSessions, ToSteering};
 use crate::bus::{Address, Bus, Threads};
 use crate::clock::TICK;
 use crate::memory;
+use crate::messages::{ToApplying, ToDeciding, ToExporting, ToSessions, ToSteering};
 use crate::observe::Stats;
 use crate::view::View;
 use decisions::{APPLY_BYTES_PER_STEP, Decisions, Entry};
@@ -202,7 +202,7 @@ impl Applying {
             bus.requests.push_back(Request::Halt);
             return self.leave(bus);
         };
-        let writer = map.shards[rib::facts::WRITER_SHARD.index()];
+        let writer = map.shards[rib::roas_and_costs::WRITER_SHARD.index()];
         self.decisions.push(Entry::Map {
             index: map.version.index(),
             writer: map.tenure(writer.owner).map(|_| writer.epoch),
@@ -225,7 +225,9 @@ impl Applying {
     }
 
     fn speaks(&self) -> bool {
-        self.view.as_ref().is_none_or(|it| it.map.duty.speaks())
+        self.view
+            .as_ref()
+            .is_none_or(|it| it.map.cluster_mode.speaks())
     }
 
     /// Returns whether any message was about the copying of a Loc-RIB.

@@ -7,7 +7,7 @@ use rib::{Slice, WeakChunk};
 
 use super::*;
 use crate::bus::Threads;
-use crate::bus::messages::EncodedOrder;
+use crate::messages::EncodedOrder;
 use crate::sessions::session::tests::CONFIG;
 
 const SLOT: SlotId = SlotId(0);
@@ -54,7 +54,7 @@ impl End {
             session: SessionId(1),
             number,
             slices: vec![Slice { chunk, start, end }],
-            holds: None,
+            adj_rib_out: None,
         })));
         weak
     }
