@@ -561,9 +561,15 @@ mod tests {
             [&text, &text.replace("10.0.0.2", "10.0.9.2")].map(|it| Config::parse(it).unwrap());
         let mut history = History::decode("");
         history.note_nodes(&old, &new);
-        assert_eq!(history.former, [("n2".into(), old.nodes[2].address)]);
+        assert_eq!(
+            history.former,
+            [("n2".into(), old.nodes[2].address.clone())]
+        );
         history.note_nodes(&new, &old);
-        assert_eq!(history.former, [("n2".into(), new.nodes[2].address)]);
+        assert_eq!(
+            history.former,
+            [("n2".into(), new.nodes[2].address.clone())]
+        );
     }
 
     #[test]
