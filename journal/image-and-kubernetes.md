@@ -17,7 +17,8 @@ Only the last option was built; the others fell by reasoning.
 | **The operator names a `founder` in a Secret, and that pod swaps the key for `id`** | Chosen. A JSON patch with `test` succeeds once. Whatever is missing, pods wait. |
 
 A Secret's volume lags, so the founder tries the patch as a dry run before it touches its disk. If its volume is lost between the swap and the first start,
-no cluster forms, and the operator starts afresh.
+no cluster forms, and the operator names a founder again.
+We first wrote that one surviving volume is enough. The check showed the nodes waiting, as they should, so the key `options` carries `--from` for a restore.
 
 ## Names
 

@@ -117,10 +117,10 @@ class Site:
         eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
         return self.plane.call("POST", f"{API}/pods/{name}/eviction", eviction)[0]
 
-    def require_no_cluster(self, claim):
+    def require_no_cluster(self, claim, disks=0):
         assert not wait_for(lambda: time.sleep(0.5) or self.cluster(), 15), f"a second cluster has formed: {claim}"
         assert all(pod.is_running() and not pod.is_ready for pod in self.pods.values()), claim
-        assert not list(pathlib.Path(self.net.files).glob("data-*/state")), f"a pod has created a cluster: {claim}"
+        assert len(list(pathlib.Path(self.net.files).glob("data-*/state"))) == disks, f"a pod has created a cluster: {claim}"
         say(claim)
 
 
@@ -180,8 +180,16 @@ def lose_everything(site):
     site.require("the cluster has started without DNS", keeps_sessions=False)
     site.kubelet.dns.send_signal(signal.SIGCONT)
 
-    site.kubelet.cut_power(PODS[:2])
-    site.require("the cluster has started from one disk", keeps_sessions=False)
+    site.kubelet.cut_power(PODS[:1])
+    site.require("the cluster has started without the founder's disk", keeps_sessions=False)
+
+    site.kubelet.cut_power(PODS[1:])
+    site.require_no_cluster("with one disk, the pods wait", disks=1)
+    site.follow_guide("Restoring")
+    lost_id, site.id = site.id, site.settle()
+    assert site.id != lost_id and "203.0.113" in site.pods[PODS[2]].run("stratus", "config", "show").stdout
+    site.reflects()
+    say("the operator has restored the cluster from that disk")
 
     site.kubelet.cut_power(PODS)
     site.plane.kubectl(f"apply -f {site.folder}/stratus.yaml")
@@ -190,8 +198,7 @@ def lose_everything(site):
     site.kubelet.cut_power()
     site.require_no_cluster("with no disk and no id, they wait too")
 
-    site.plane.kubectl("create secret generic stratus-id")
-    site.follow_guide("Starting afresh")
+    site.plane.kubectl("create secret generic stratus-id --from-literal founder=stratus-1")
     assert site.settle() != site.id
     site.reflects()
     say("the operator has created a new cluster")
