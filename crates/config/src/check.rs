@@ -40,16 +40,24 @@ pub(crate) fn resolve<T: Clone>(
 
 /// Reads an address or a prefix, `word`, which stands in the value `at`.
 pub(crate) fn range(word: &str, at: &At<String>) -> Checked<IpNet> {
+    parse_range(word).map_err(|(problem, remedy)| at.mistake(problem, remedy))
+}
+
+/// The same for a word that has no place in a text. The error is the problem and its remedy.
+pub(crate) fn parse_range(word: &str) -> Result<IpNet, (String, String)> {
     let range = word
         .parse::<IpNet>()
         .or_else(|_| word.parse::<IpAddr>().map(IpNet::from))
         .map_err(|_| {
             let remedy = "write it like 192.0.2.1, 192.0.2.0/24 or 2001:db8::/32";
-            at.mistake(format!("`{word}` is not an address or a prefix"), remedy)
+            (
+                format!("`{word}` is not an address or a prefix"),
+                remedy.into(),
+            )
         })?;
     if range != range.trunc() {
         let problem = format!("`{word}` has bits set beyond its length");
-        return Err(at.mistake(problem, format!("write {}", range.trunc())));
+        return Err((problem, format!("write {}", range.trunc())));
     }
     Ok(range)
 }

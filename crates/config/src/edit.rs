@@ -229,10 +229,7 @@ impl Config {
             change(&mut document)?;
             Some(document.to_string())
         });
-        let edited = edited.ok_or_else(|| {
-            let problem = "the configuration is laid out in a way that this command cannot edit";
-            Error::new(problem, "edit the file, and use `stratus config apply`")
-        })?;
+        let edited = edited.ok_or_else(Error::cannot_edit)?;
         Config::parse_in(&turn, &edited, usize::MAX)
     }
 }

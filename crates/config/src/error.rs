@@ -18,6 +18,8 @@ pub struct Error(Box<Details>);
 #[derive(Clone, Debug)]
 struct Details {
     file: Option<PathBuf>,
+    /// What is at fault, if the text was generated, so that its line numbers help nobody.
+    subject: Option<String>,
     /// The number of the line, from 1, and as much of it as is safe to show.
     line: Option<(usize, String)>,
     problem: String,
@@ -64,6 +66,7 @@ impl Mistake {
         }
         Error(Box::new(Details {
             file: None,
+            subject: None,
             line: Some((before.matches('\n').count() + 1, excerpt)),
             problem: self.problem,
             remedy: self.remedy,
@@ -75,10 +78,16 @@ impl Error {
     pub(crate) fn new(problem: impl Into<String>, remedy: impl Into<String>) -> Error {
         Error(Box::new(Details {
             file: None,
+            subject: None,
             line: None,
             problem: problem.into(),
             remedy: remedy.into(),
         }))
+    }
+
+    pub(crate) fn cannot_edit() -> Error {
+        let problem = "the configuration is laid out in a way that this command cannot edit";
+        Error::new(problem, "edit the file, and use `stratus config apply`")
     }
 
     pub(crate) fn unreadable(path: &Path, error: &std::io::Error) -> Error {
@@ -114,6 +123,11 @@ impl Error {
 
     pub(crate) fn in_file(mut self, path: &Path) -> Error {
         self.0.file = Some(path.to_owned());
+        self
+    }
+
+    pub(crate) fn about(mut self, subject: impl Into<String>) -> Error {
+        self.0.subject = Some(subject.into());
         self
     }
 
@@ -186,6 +200,13 @@ fn may_end_a_password(above: &str, line: &str) -> bool {
 impl std::fmt::Display for Error {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let details = &self.0;
+        if let Some(subject) = &details.subject {
+            writeln!(f, "{subject}: {}", details.problem)?;
+            if let Some((_, excerpt)) = &details.line {
+                writeln!(f, "  | {excerpt}")?;
+            }
+            return write!(f, "  remedy: {}", details.remedy);
+        }
         match (&details.file, self.line()) {
             (Some(file), Some(line)) => write!(f, "{}:{line}: ", file.display())?,
             (Some(file), None) => write!(f, "{}: ", file.display())?,

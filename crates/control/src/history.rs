@@ -13,10 +13,14 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::authorship::Edits;
+use crate::splice::Splice;
 
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
 const KEPT_BYTES: usize = 4 << 20;
+/// Texts beyond so many bytes are saved as splices, though never the one just replaced. Every change
+/// sends the history through the log and writes it twice to each disk.
+const WHOLE_BYTES: usize = 256 << 10;
 /// Enough for the largest cluster to be replaced four times.
 const KEPT_FORMER_NODES: usize = 64;
 /// Beyond so many held peers, those that have been enabled again are forgotten.
@@ -96,6 +100,9 @@ pub struct History {
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     repeats: Vec<(usize, Revision)>,
+    /// The oldest, each with what makes its text from the last one before it in the list. An earlier release drops them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    spliced: Vec<(Revision, Option<Splice>)>,
     /// The nodes that have been removed, or have left an address, the newest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     former: Vec<(String, SocketAddr)>,
@@ -119,6 +126,12 @@ impl History {
         });
         for (at, revision) in std::mem::take(&mut this.repeats) {
             (this.earlier).insert(at.min(this.earlier.len()), (revision, String::new()));
+        }
+        for (revision, splice) in std::mem::take(&mut this.spliced) {
+            let later = this.earlier.iter().rfind(|it| !it.1.is_empty());
+            let text = splice.map_or(Some(String::new()), |it| it.apply(&later?.1));
+            let Some(text) = text else { break };
+            this.earlier.push_back((revision, text));
         }
         for (it, _) in this
             .earlier
@@ -152,6 +165,19 @@ impl History {
 
     /// The text that the log and the disks hold.
     pub fn encode(mut self) -> String {
+        let mut bytes = 0;
+        let is_whole = |(_, text): &&(Revision, String)| {
+            let is_first = bytes == 0;
+            bytes += text.len();
+            is_first || bytes <= WHOLE_BYTES
+        };
+        let oldest = (self.earlier).split_off(self.earlier.iter().take_while(is_whole).count());
+        let mut whole = self.earlier.iter().map(|it| it.1.as_str());
+        let mut later = whole.rfind(|it| !it.is_empty()).unwrap_or_default();
+        for (revision, text) in &oldest {
+            let splice = || Splice::between(std::mem::replace(&mut later, text), text);
+            (self.spliced).push((revision.clone(), (!text.is_empty()).then(splice)));
+        }
         let repeats = (0..).zip(&self.earlier).filter(|(_, it)| it.1.is_empty());
         self.repeats = Vec::from_iter(repeats.map(|(at, it)| (at, it.0.clone())));
         self.earlier.retain(|(_, text)| !text.is_empty());
@@ -179,6 +205,7 @@ impl History {
             id: Some(self.id(version).unwrap_or(entry.random[1])),
             earlier,
             repeats: Vec::new(),
+            spliced: Vec::new(),
             former: self.former.clone(),
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
@@ -489,6 +516,29 @@ mod tests {
         let history = history.after(31, &huge, Entry::at(0));
         assert_eq!(history.revisions(32).len(), 2);
         assert_eq!(history.before_last_change("c"), Some(31));
+    }
+
+    #[test]
+    fn long_texts_that_differ_little_are_saved_about_once() {
+        let text = |version: u64| format!("{0}{version}{0}", "é".repeat(WHOLE_BYTES / 4));
+        let mut history = History::decode("");
+        for version in 1..=12 {
+            history = match version % 3 {
+                0 => history.after_repeat(version, Entry::at(0)),
+                _ => history.after(version, &text(version), Entry::at(0)),
+            };
+            let saved = history.encode();
+            assert!(saved.len() < WHOLE_BYTES * 11 / 10);
+            history = History::decode(&saved);
+        }
+        let in_force = text(13);
+        for version in 1..=12 {
+            let wanted = text(version + u64::from(version % 3 == 0));
+            assert!(
+                history.text(version, &in_force) == Some(&wanted),
+                "{version}"
+            );
+        }
     }
 
     #[test]

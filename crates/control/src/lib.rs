@@ -13,6 +13,8 @@ pub mod recovery;
 pub mod resets;
 pub mod revisions;
 mod rollback;
+mod splice;
+pub mod writers;
 
 pub use revisions::Running;
 pub use rollback::RollbackTimer;

@@ -99,6 +99,17 @@ pub fn note_idle(diff: &mut Diff, sessions: &BTreeSet<IpAddr>) {
     diff.without_session = listed.filter(is_idle).collect();
 }
 
+/// The sessions among these `peers` that a change of peers' entries ends, in order of address.
+pub fn ended_sessions([old, new]: [&Config; 2], peers: &[PeerInfo]) -> Vec<IpAddr> {
+    let ends = |peer: &&PeerInfo| {
+        let [before, after] = [old, new].map(|it| it.session_fingerprint(peer.address));
+        let is_open = (peer.session.as_ref()).is_some_and(|it| it.state != "closing");
+        is_open && before.is_some() && before != after || unfit(old, new, peer).is_some()
+    };
+    let ended = BTreeSet::from_iter(peers.iter().filter(ends).map(|it| it.address));
+    Vec::from_iter(ended)
+}
+
 /// The difference for a change that cannot wait for the owners of the sessions.
 pub fn diff_without_asking(old: &Config, new: &Config) -> Diff {
     let mut diff = Config::diff(old, new);

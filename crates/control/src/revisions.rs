@@ -152,6 +152,7 @@ pub const USUAL: Terms = Terms::Usual {
 };
 
 /// Who makes a change, and by which means.
+#[derive(Clone)]
 pub struct Authorship {
     /// None for the cluster itself.
     pub by: Option<String>,

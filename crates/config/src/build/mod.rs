@@ -150,7 +150,8 @@ fn check_password(password: Option<&At<Secret>>, file: Option<&At<String>>) -> C
         require(fits, password, problem, "choose another, or leave it out")?;
         let real = password.as_bytes() != HIDDEN.as_bytes();
         let problem = "this is the stand-in that Stratus shows instead of a secret";
-        require(real, password, problem, "put the real one back")?;
+        let remedy = "put the real one back; only `stratus config apply` can do without it";
+        require(real, password, problem, remedy)?;
     }
     Ok(())
 }

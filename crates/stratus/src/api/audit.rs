@@ -12,6 +12,7 @@ use std::sync::Mutex;
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
 use cluster::NodeId;
@@ -161,8 +162,10 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
         outcome: None,
     };
     let work = async {
-        // Only its handler can tell whether this one is a dry run.
-        if request.uri().path() != "/v1/config" {
+        // Only their handlers can tell whether these are dry runs.
+        let path = request.uri().path();
+        let edits_peers = path.starts_with("/v1/peers") && request.method() != Method::POST;
+        if path != "/v1/config" && !edits_peers {
             begin(&in_words(request.method().as_str(), request.uri()));
         }
         let response = next.run(request).await;

@@ -73,6 +73,8 @@ struct Api {
     counting: Arc<tokio::sync::Mutex<()>>,
     counted: Arc<Mutex<routes::counts::Counted>>,
     reading: Arc<configuration::parsing::Reading>,
+    /// The nodes that want to edit the configuration, while this one leads.
+    writers: Arc<Mutex<control::writers::Writers>>,
     trail: Arc<audit::Trail>,
     speaking: Arc<Mutex<bmp::Speaking>>,
     relay: crate::outside::Relay,
@@ -162,6 +164,7 @@ impl Api {
             counting: Arc::default(),
             counted: Arc::default(),
             reading: Arc::default(),
+            writers: Arc::default(),
             trail: Arc::default(),
             speaking: Arc::default(),
             relay: Default::default(),

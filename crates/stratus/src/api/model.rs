@@ -55,6 +55,23 @@ pub(crate) struct Disabling {
     pub(crate) no_wait: bool,
 }
 
+/// How peers are added, replaced or removed.
+#[derive(Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct PeerChange {
+    /// Only say what would change.
+    pub(crate) dry_run: bool,
+    /// Go ahead although that ends sessions other than those of the addresses that are removed.
+    pub(crate) force: bool,
+    /// Refuse new settings for a running session with which the table or any peer would lose a greater
+    /// share of its prefixes, and more than ten. Default: 10. With 100 they are not tried on the routes.
+    pub(crate) allow_loss_percent: Option<u8>,
+    /// Answer once it is in force and saved, and not only when it has reached every prefix.
+    pub(crate) no_wait: bool,
+    /// For the history.
+    pub(crate) comment: Option<String>,
+}
+
 /// Which nodes heard the order to stop.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Stopped {
@@ -406,6 +423,12 @@ pub(crate) struct Outcome {
     /// The peers that stay down until `peer enable`, although the file or version does not list them.
     #[serde(default)]
     pub(crate) kept_disabled: Vec<IpAddr>,
+    /// In an edit of peers: the sessions that end although their addresses are not among those removed. That takes `force`.
+    #[serde(default)]
+    pub(crate) also_ends: Vec<IpAddr>,
+    /// In a removal of peers: those that may still connect, each with the wider range that admits it.
+    #[serde(default)]
+    pub(crate) still_admitted: std::collections::BTreeMap<String, String>,
     /// In a dry run of a `file`: the newest changes by others that it would undo, for which it is refused.
     #[serde(default)]
     pub(crate) undoes: Vec<Undone>,

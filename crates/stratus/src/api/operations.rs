@@ -8,12 +8,12 @@ use axum::http::{StatusCode, Version};
 use axum::middleware::map_request;
 use axum::routing::{MethodFilter, MethodRouter, get, on};
 use axum::{Extension, Json, Router};
-use config::NewNode;
+use config::{NewNode, PeerEntry};
 use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use super::configuration::{convergence, show};
+use super::configuration::{convergence, peer_edits, show};
 use super::model::*;
 use super::nodes::stop;
 use super::peers::quarantine;
@@ -67,6 +67,18 @@ fn operations() -> Vec<Operation> {
         op("get /v1/peers", "The peers", peers::list).query::<PeerQuery>().gives::<Peers>(),
         op("get /v1/peers/{address}", "Any address, with or without a session", peers::one)
             .gives::<Peer>(),
+        op("put /v1/peers", "Add or replace these peers, all or none, and leave the others", peer_edits::put_many)
+            .query::<PeerChange>().takes::<Vec<PeerEntry>>().gives::<Outcome>(),
+        op("delete /v1/peers", "Remove the peers with these addresses, all or none", peer_edits::remove_many)
+            .query::<PeerChange>().takes::<Vec<String>>().gives::<Outcome>(),
+        op("put /v1/peers/{address}", "Add or replace a peer", peer_edits::put_one)
+            .query::<PeerChange>().takes::<PeerEntry>().gives::<Outcome>(),
+        op("delete /v1/peers/{address}", "Remove a peer", peer_edits::remove_one)
+            .query::<PeerChange>().gives::<Outcome>(),
+        op("put /v1/peers/{address}/{length}", "Add or replace a range", peer_edits::put_one)
+            .query::<PeerChange>().takes::<PeerEntry>().gives::<Outcome>(),
+        op("delete /v1/peers/{address}/{length}", "Remove a range", peer_edits::remove_one)
+            .query::<PeerChange>().gives::<Outcome>(),
         op("get /v1/peers/{address}/counts", "Its routes received, accepted and sent, by family", counts::of_peer)
             .gives::<RouteCounts>(),
         op("post /v1/peers/{address}/clear", "End a session, or lift a hold-down", peers::clear)
@@ -149,6 +161,7 @@ fn op<T: 'static>(
     let (method, path) = request.split_once(' ').expect("a method and a path");
     let filter = match method {
         "post" => MethodFilter::POST,
+        "put" => MethodFilter::PUT,
         "delete" => MethodFilter::DELETE,
         _ => MethodFilter::GET,
     };

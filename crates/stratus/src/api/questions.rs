@@ -84,6 +84,10 @@ pub(super) enum Question {
     LacksRoom(u64),
     /// The `second_address` on which the node listens.
     SecondAddress,
+    /// Whether it is this node's turn to edit the configuration.
+    MayEdit(NodeId),
+    /// Ends that turn.
+    HasEdited(NodeId),
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -221,6 +225,8 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::SecondAddress => encode(&handle.dialer.get().and_then(|it| it.second_address())),
         Question::Actions => encode(&api.trail.all()),
+        Question::MayEdit(node) => encode(&lock(&api.writers).ask(node, super::now())),
+        Question::HasEdited(node) => encode(&lock(&api.writers).leave(node)),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),
     }

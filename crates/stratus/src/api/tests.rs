@@ -9,13 +9,17 @@ mod disks;
 mod identity;
 mod listings;
 mod loss_guard;
+mod peer_edits;
 mod room;
 mod showing;
 mod stories;
 mod upgrade;
 mod waiting;
 
-use axum::extract::{Path, Query, State};
+use axum::body::{Body, to_bytes};
+use axum::extract::{Path, Query, Request, State};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use serde_json::{from_value, json};
 
 use super::bench::{Bench, file, id};
@@ -26,6 +30,29 @@ use super::*;
 pub(super) async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
     let asked = json!({"source": {"text": text}, "force": true, "allow_loss_percent": 100, "confirm_within_s": within});
     configuration::propose(api, Json(from_value(asked).unwrap())).await
+}
+
+/// Goes through the router, and is audited.
+async fn request(api: State<Api>, method: &str, path: &str, body: String) -> (StatusCode, String) {
+    let request = (Request::builder().method(&*method.to_uppercase()).uri(path))
+        .header("content-type", "application/json")
+        .extension(audit::Caller::Local(None))
+        .body(Body::from(body));
+    let record = axum::middleware::from_fn_with_state(api.0.clone(), audit::record);
+    let router = operations::router().route_layer(record).with_state(api.0);
+    let response = TowerToHyperService::new(router).call(request.unwrap());
+    let (head, body) = response.await.unwrap().into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap();
+    (head.status, String::from_utf8_lossy(&body).into_owned())
+}
+
+/// A request whose answer is an [`Outcome`].
+async fn change(api: State<Api>, line: &str, body: serde_json::Value) -> Reply<Outcome> {
+    let (method, path) = line.split_once(' ').unwrap();
+    match request(api, method, path, body.to_string()).await {
+        (StatusCode::OK, body) => Ok(Json(serde_json::from_str(&body).unwrap())),
+        (status, body) => Err(Failure(status, body)),
+    }
 }
 
 async fn confirm(api: State<Api>, version: u64) -> Reply<Outcome> {

@@ -107,7 +107,7 @@ pub(super) enum Command {
     /// Check, compare and change the configuration
     #[command(subcommand)]
     Config(Configure),
-    /// Reset a session, or keep a peer down
+    /// Add and remove peers, reset a session, or keep a peer down
     #[command(subcommand)]
     Peer(Peer),
     /// Drain, add and remove nodes
@@ -352,6 +352,10 @@ pub(super) struct Waiting {
 
 #[derive(Subcommand)]
 pub(super) enum Peer {
+    /// Add peers or ranges, or replace their entries. It is safe to repeat, and to run beside other edits
+    Add(super::peer_edits::Add),
+    /// Remove peers or ranges, which ends their sessions. It is safe to repeat
+    Remove(super::peer_edits::Remove),
     /// End its session, or lift its hold-down. The peer may connect again at once
     Clear {
         /// The peer's address
@@ -525,7 +529,7 @@ pub(super) fn seconds(text: &str) -> Result<u64, &'static str> {
     seconds.ok_or("write a number and a unit, such as 90s, 5m or 1h")
 }
 
-fn percent(text: &str) -> Result<u8, &'static str> {
+pub(super) fn percent(text: &str) -> Result<u8, &'static str> {
     let number = text.strip_suffix('%').unwrap_or(text).parse().ok();
     (number.filter(|&it| it <= 100)).ok_or("write a whole number of percent, from 0 to 100")
 }

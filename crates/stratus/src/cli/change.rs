@@ -24,7 +24,7 @@ pub(super) async fn propose_file(
     options: Option<ChangeOptions>,
 ) -> anyhow::Result<()> {
     let (name, file) = (name_of(api, file)?, &file.path);
-    let source = Source::Text(Config::load(file)?.text().to_owned());
+    let source = Source::Text(Config::load_for_change(file)?.text().to_owned());
     let note = note_of(file);
     let noted = std::fs::read_to_string(&note).unwrap_or_default();
     let no_wait = options.as_ref().is_some_and(|it| it.waiting.no_wait);

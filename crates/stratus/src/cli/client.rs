@@ -237,8 +237,8 @@ impl Call<'_> {
     async fn send(self) -> anyhow::Result<Incoming> {
         let api = self.to.api;
         let doubt = doubt(&self.method);
-        let may_preview =
-            self.method == Method::POST && self.path.split('?').next() == Some("/v1/config");
+        let may_preview = matches!(self.method, Method::PUT | Method::DELETE)
+            || self.method == Method::POST && self.path.split('?').next() == Some("/v1/config");
         let exchange = async {
             let (sender, token) = self.to.open(!self.method.is_safe(), self.is_long).await?;
             self.send_by(sender, token).await

@@ -10,6 +10,7 @@ mod dump;
 mod migrate;
 mod nodes;
 mod outside;
+mod peer_edits;
 mod seen;
 mod text;
 mod upgrade;
@@ -225,7 +226,7 @@ fn summary_with_peers(mut summary: Value, peers: &Peers) -> Value {
 async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
     match what {
         Configure::Check { file } => {
-            let config = Config::load(&file)?;
+            let config = Config::load_for_change(&file)?;
             let idle = |budget_bytes| (node::room_for_a_change(budget_bytes, 0), budget_bytes);
             let room = config.memory_budget_bytes.map(idle);
             if let Some(why) =
@@ -261,6 +262,8 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
 async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
     let call = |address, verb| api.post(format!("/v1/peers/{address}/{verb}"));
     match what {
+        Peer::Add(asked) => peer_edits::add(api, asked).await,
+        Peer::Remove(asked) => peer_edits::remove(api, asked).await,
         Peer::Clear { address, message } => {
             let text = |done: &model::Cleared| {
                 let risks = done.at_risk.iter().map(|it| format!("May end {it}.\n"));

@@ -531,6 +531,18 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     for peer in &outcome.kept_disabled {
         diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
     }
+    for (peer, range) in &outcome.still_admitted {
+        diff += &format!(
+            "The range {range} still admits {peer}; `peer disable` keeps an address out.\n"
+        );
+    }
+    if !outcome.also_ends.is_empty() {
+        let peers = Vec::from_iter(outcome.also_ends.iter().map(|it| it.to_string())).join(", ");
+        diff += &match outcome.applied {
+            true => format!("Ends the sessions with {peers}.\n"),
+            false => format!("This needs --force, as it ends the sessions with {peers}.\n"),
+        };
+    }
     for undone in &outcome.undoes {
         let revision = &outcome.revision;
         diff += &format!("`apply` needs --if-revision {revision}, as it would undo {undone}.\n");

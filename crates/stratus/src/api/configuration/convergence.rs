@@ -23,7 +23,11 @@ pub(crate) const FILE_HEADER: &str = "stratus-file";
 
 impl Api {
     /// Also a command that changed nothing waits, so repeating one is the way to wait on.
-    async fn see_through(&self, mut outcome: Json<Outcome>, longest: Duration) -> Reply<Outcome> {
+    pub(super) async fn see_through(
+        &self,
+        mut outcome: Json<Outcome>,
+        longest: Duration,
+    ) -> Reply<Outcome> {
         let reached = timeout(longest, self.await_version(outcome.version)).await;
         outcome.underway = reached != Ok(true);
         Ok(outcome)
@@ -61,7 +65,7 @@ impl Api {
     }
 }
 
-fn patience(no_wait: bool) -> Duration {
+pub(super) fn patience(no_wait: bool) -> Duration {
     LONGEST_CHANGE * u32::from(!no_wait)
 }
 

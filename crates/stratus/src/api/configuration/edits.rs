@@ -1,13 +1,14 @@
 //! Commands that edit the configuration in force: adding or removing a node, and disabling or enabling a peer.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::Refusal;
 use config::{Config, NewNode};
 use control::history::DISABLED_PEER;
-use control::revisions::{Authorship, Terms, USUAL};
+use control::revisions::{Authorship, Running, Terms, USUAL};
 
 use super::by_command;
 use super::parsing::aside;
@@ -38,24 +39,28 @@ impl Api {
         &self,
         terms: Terms,
         (comment, authorship): (String, Authorship),
-        edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
+        edit: impl Fn(&Config) -> Result<Config, Failure> + Send + Sync + 'static,
     ) -> Reply<Outcome> {
         // A forced removal is the way out of trouble, and waits for no other change.
         let is_usual = matches!(terms, Terms::Usual { .. });
-        let _turn = self.reading.turn(is_usual).await;
-        let old = self.in_force().await?;
-        old.require_confirmed()?;
-        if is_usual {
-            self.require_room(old.config.footprint, None).await?;
-        }
-        let config = old.config.clone();
-        let new = aside(move || edit(&config).map(Config::share)).await??;
-        // A peer that only a file has disabled is not held yet.
-        let holds_no_more = (authorship.holds).is_none_or(|it| old.held_peers().contains(&it));
-        if new.text() == old.config.text() && holds_no_more {
-            return self.keep(&old).await;
-        }
-        self.replace(&old, &new, (comment, authorship), terms).await
+        let edit = Arc::new(edit);
+        let attempt = |old: Arc<Running>| {
+            let (edit, note) = (edit.clone(), (comment.clone(), authorship.clone()));
+            async move {
+                if is_usual {
+                    self.require_room(old.config.footprint, None).await?;
+                }
+                let config = old.config.clone();
+                let new = aside(move || edit(&config).map(Config::share)).await??;
+                // A peer that only a file has disabled is not held yet.
+                let holds_no_more = (note.1.holds).is_none_or(|it| old.held_peers().contains(&it));
+                if new.text() == old.config.text() && holds_no_more {
+                    return self.keep(&old).await;
+                }
+                self.replace(&old, &new, note, terms).await
+            }
+        };
+        self.edit_in_turn(is_usual, attempt).await
     }
 }
 

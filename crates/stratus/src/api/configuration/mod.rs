@@ -2,15 +2,17 @@
 //!
 //! Every change, whether a whole file or one node more, is a new text that replaces a named
 //! version. The cluster log refuses it if that version is no longer in force, so of two changes at
-//! once, one fails. `control::revisions` has the rules, and this gathers their inputs.
+//! once, one fails. An edit is then made again (`turns`). `control::revisions` has the rules, and this gathers their inputs.
 
 pub(super) mod convergence;
 pub(super) mod edits;
 pub(super) mod identity;
 pub(super) mod parsing;
+pub(super) mod peer_edits;
 pub(super) mod preview;
 pub(super) mod resets;
 pub(super) mod show;
+mod turns;
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -31,7 +33,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
-use super::configuration::parsing::{Age, aside, read_aside};
+use super::configuration::parsing::{aside, read_aside, read_new};
 use super::configuration::preview::{Extent, MOST_LOSS_PERCENT};
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source, Undone};
 use super::questions::Question;
@@ -300,6 +302,8 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         overwrites: Vec::new(),
         kept_addresses: Vec::new(),
         kept_disabled: Vec::new(),
+        also_ends: Vec::new(),
+        still_admitted: Default::default(),
         undoes: Vec::new(),
         last_edit: old.history.edits.last(),
     })
@@ -337,7 +341,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     }
     let (mut new, comment) = match &asked.source {
         Source::Text(text) => (
-            (api.read_if_it_fits(&old.config, text, Age::New)).await?,
+            (api.read_if_it_fits(&old.config, text, read_new(&old.config))).await?,
             "applied a file".to_owned(),
         ),
         Source::Version(version) => {
@@ -346,7 +350,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             let is_due = old.awaits_confirmation() && old.earlier(None)?.0 == version;
             let config = match is_due {
                 true => read_aside(text, Config::shared).await?,
-                false => api.read_if_it_fits(&old.config, text, Age::Saved).await?,
+                false => (api.read_if_it_fits(&old.config, text, Config::shared_within)).await?,
             };
             (config, format!("rolled back to version {version}"))
         }

@@ -37,12 +37,6 @@ pub(crate) struct Reading {
     awaited: Mutex<Option<(Weak<Config>, Instant)>>,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Age {
-    New,
-    Saved,
-}
-
 impl Reading {
     /// Held from before a command looks at the configuration until the log has answered it.
     pub(crate) async fn turn(&self, is_usual: bool) -> MutexGuard<'_, ()> {
@@ -78,12 +72,23 @@ pub(crate) async fn read_aside(
     Ok(aside(move || read(&text)).await??)
 }
 
+/// Reads a text that is not in force yet, and whose hidden secrets are those of `old`.
+pub(crate) fn read_new(
+    old: &Arc<Config>,
+) -> impl FnOnce(&str, usize) -> Result<Arc<Config>, config::Error> + use<> {
+    let old = old.clone();
+    move |text, most_bytes| {
+        Config::parse_within(&old.fill_in_secrets(text)?, most_bytes).map(Config::share)
+    }
+}
+
 impl Api {
+    /// `read` is told how much the compiled policies may take.
     pub(crate) async fn read_if_it_fits(
         &self,
         old: &Config,
         text: &str,
-        age: Age,
+        read: impl FnOnce(&str, usize) -> Result<Arc<Config>, config::Error> + Send + 'static,
     ) -> Result<Arc<Config>, Failure> {
         let known = Footprint::of_text(text);
         // One that is hardly larger must be read first, to see whether it raises the budget.
@@ -94,12 +99,8 @@ impl Api {
             return Err(Failure::conflict(why));
         }
         let most_bytes = known.most_compiled_bytes(room);
-        let new = read_aside(text, move |text| match age {
-            Age::New => Config::parse_within(text, most_bytes).map(Config::share),
-            Age::Saved => Config::shared_within(text, most_bytes),
-        });
-        let new = new.await?;
-        if text != old.text() {
+        let new = read_aside(text, move |text| read(text, most_bytes)).await?;
+        if new.text() != old.text() {
             self.require_room(new.footprint, Some(&new)).await?;
         }
         Ok(new)

@@ -1,10 +1,6 @@
 //! An answer has all that had happened when it was asked for, on whichever node, or it is an error.
 
-use axum::body::{Body, to_bytes};
-use axum::extract::Request;
 use futures_util::StreamExt;
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
 use serde_json::Value;
 
 use super::super::bench::PEER;
@@ -21,21 +17,15 @@ const WITHOUT_A_MAJORITY: [&str; 5] = [
 ];
 
 async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (StatusCode, String) {
-    let body = match path {
-        "/v1/config" => {
+    let body = match (method, path) {
+        (_, "/v1/config") => {
             json!({"source": {"text": bench.status(node).settings.text}, "dry_run": true})
         }
+        (_, "/v1/peers") => json!([]),
+        ("put", _) => json!({"group": "g"}),
         _ => json!({"name": "n9", "address": "10.0.0.9:7179"}),
     };
-    let request = (Request::builder().method(&*method.to_uppercase()).uri(path))
-        .header("content-type", "application/json")
-        .body(Body::from(body.to_string()));
-    let service = TowerToHyperService::new(operations::router().with_state(bench.api(node).0));
-    let answer = async {
-        let (head, body) = service.call(request.unwrap()).await.unwrap().into_parts();
-        let body = to_bytes(body, usize::MAX).await.unwrap();
-        (head.status, String::from_utf8_lossy(&body).into_owned())
-    };
+    let answer = request(bench.api(node), method, path, body.to_string());
     bench.serve(answer).await
 }
 
@@ -62,6 +52,7 @@ async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
     for (turn, (method, path)) in requests.enumerate() {
         let path = (path
             .replace("{address}", "192.0.2.8")
+            .replace("{length}", "30")
             .replace("{name}", "n2"))
         .replace("/explain", "/explain?prefix=10.0.0.0/8")
         .replace("/why", "/why?prefix=10.0.0.0/8&to=192.0.2.7");

@@ -14,11 +14,16 @@ const TRIAL_S: u64 = 15;
 #[derive(Clone, Copy, Debug)]
 enum Command {
     Apply(u8),
-    Try { mark: u8, confirms: bool },
+    Try {
+        mark: u8,
+        confirms: bool,
+    },
     ApplyAndRollBack(u8),
     Disable(u8),
     Drain(usize, bool),
     Member(usize, bool),
+    /// Adds or removes two peers, which go together.
+    Peers(u8, bool),
 }
 
 /// Something that is so or not, and that only one command of a step alters.
@@ -27,6 +32,7 @@ enum Fact {
     Marked(u8),
     Drained(usize),
     Configured(usize),
+    HasPeers(u8),
 }
 
 impl Fact {
@@ -34,9 +40,18 @@ impl Fact {
         match self {
             Fact::Marked(mark) => map.settings.text.contains(&format!("mark{mark}x")),
             Fact::Drained(n) => map.state(id(n)) == NodeState::Drained,
+            Fact::HasPeers(writer) => {
+                let [first, second] = peers_of(writer).map(|it| map.settings.text.contains(&it));
+                assert_eq!(first, second, "half an edit");
+                first
+            }
             Fact::Configured(n) => map.settings.node_ids().any(|it| it == id(n)),
         }
     }
+}
+
+fn peers_of(writer: u8) -> [String; 2] {
+    [format!("10.2.{writer}.1"), format!("10.3.{writer}.0/24")]
 }
 
 /// Whether the command took effect, if its answer says.
@@ -70,6 +85,7 @@ impl Command {
             | Command::Disable(mark) => Fact::Marked(mark),
             Command::Drain(n, _) => Fact::Drained(n),
             Command::Member(n, _) => Fact::Configured(n),
+            Command::Peers(writer, _) => Fact::HasPeers(writer),
         }
     }
 
@@ -109,6 +125,13 @@ impl Command {
                     )
                     .await,
                 )
+            }
+            Command::Peers(writer, true) => {
+                let entry = |it| json!({"address": it, "group": "g", "password": "secret"});
+                verdict(&change(api, "put /v1/peers", json!(peers_of(writer).map(entry))).await)
+            }
+            Command::Peers(writer, false) => {
+                verdict(&change(api, "delete /v1/peers", json!(peers_of(writer))).await)
             }
             Command::Member(n, false) => {
                 verdict(&configuration::edits::remove_node(api, name(n), force).await)
@@ -162,10 +185,16 @@ fn draw_command(rng: &mut StdRng, map: &Map, nodes: usize, mark: u8) -> Command 
     }
 }
 
-async fn tell(seed: u64) {
+/// So many `writers` edit their own peers in each step too.
+async fn tell(seed: u64, writers: u8) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let nodes = 1 + seed as usize % 5;
     let mut bench = Bench::running(nodes).await;
+    if writers > 0 {
+        let text = file(nodes)
+            + "[group.g]\nrole = 'client'\n[[peer]]\naddress = '10.1.0.0/24'\ngroup = 'g'\n";
+        _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    }
     let mut facts = std::collections::BTreeMap::new();
     let mut old_disks = Vec::new();
     for step in 0..8 {
@@ -183,6 +212,11 @@ async fn tell(seed: u64) {
             Fact::Drained(n) => Fact::Configured(n),
             fact => fact,
         });
+        for writer in 0..writers {
+            let command = Command::Peers(writer, !Fact::HasPeers(writer).holds(&map));
+            let place = rng.random_range(0..=commands.len());
+            commands.insert(place, (*all.choose(rng).unwrap(), command));
+        }
         let leader = (0..nodes).find(|&n| Some(id(n)) == status.leader).unwrap();
         let victim = *[leader, commands[0].0].choose(rng).unwrap();
         let faults = [
@@ -193,7 +227,10 @@ async fn tell(seed: u64) {
             Fault::FillDisks(rng.random()),
             Fault::LosePower,
         ];
-        let (fault, mut ticks) = (*faults.choose(rng).unwrap(), rng.random_range(0..30));
+        let (fault, mut ticks) = (
+            *faults.choose(rng).unwrap(),
+            rng.random_range(0..30 * (1 + i32::from(writers))),
+        );
         let story = format!("seed {seed}, step {step}: {commands:?}, {fault:?} at {ticks}");
         let run = |&(n, it): &(usize, Command)| it.run(bench.api(n), it.fact().holds(&map));
         let answers = futures_util::future::join_all(Vec::from_iter(commands.iter().map(run)));
@@ -245,7 +282,16 @@ async fn tell(seed: u64) {
 #[tokio::test(start_paused = true)]
 async fn what_a_command_confirms_lasts_and_what_it_refuses_never_happens() {
     for seed in 0..5 {
-        tell(seed).await;
+        tell(seed, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn also_while_several_writers_edit_peers() {
+    // The first two have three nodes and four. Set the variable for a longer search.
+    let count = std::env::var("STRATUS_STORIES").map_or(2, |it| it.parse().unwrap());
+    for seed in 2..2 + count {
+        tell(seed, 4).await;
     }
 }
 
