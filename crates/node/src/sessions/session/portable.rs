@@ -8,7 +8,7 @@ use handover::{Result, narrow, parse, refused, session::State};
 use rib::{Chunk, SessionId};
 
 use super::Replica;
-use crate::bus::messages::Reading;
+use crate::messages::Reading;
 use crate::peer_bfd::BfdPacket;
 use crate::sessions::journal::{
     AwaitedBfd, BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness,
@@ -36,7 +36,7 @@ impl Replica {
             // These go with the connection, the routes or the output, or mean nothing to another cluster.
             id: _,
             routes: _,
-            holds: _,
+            adj_rib_out: _,
             unpurged: _,
             input: _,
             parsed: _,

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use super::timers::Sample;
 use super::{Fsm, Replica};
-use crate::bus::messages::Reading;
 use crate::clock::Tick;
+use crate::messages::Reading;
 use crate::sessions::journal::{Hearing, Record};
 
 /// Output is charged to a peer that has left it unacknowledged for this long.
@@ -89,7 +89,7 @@ impl ReadingMeter {
             self.verdict = Reading::Steady;
         }
         self.has_caused_backlog = matches!(self.verdict, Reading::Steady | Reading::Slow)
-            || self.has_caused_backlog && !fsm.proposed().holds().is_level();
+            || self.has_caused_backlog && !fsm.proposed().adj_rib_out().is_level();
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));
         }
