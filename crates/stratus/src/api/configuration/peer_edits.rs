@@ -95,7 +95,7 @@ struct Plan {
 
 /// How an attempt has ended.
 enum Attempt {
-    Done(Json<Outcome>),
+    Done(Box<Outcome>),
     /// Trying it on the routes takes seconds, for which other edits are not to wait.
     NeedsPreview([Arc<Config>; 2]),
 }
@@ -117,7 +117,9 @@ impl Api {
             match self.edit_in_turn(true, attempt).await? {
                 Attempt::Done(mut outcome) => {
                     outcome.effects = effects;
-                    return self.see_through(outcome, patience(asked.no_wait)).await;
+                    return self
+                        .see_through(Json(*outcome), patience(asked.no_wait))
+                        .await;
                 }
                 Attempt::NeedsPreview(both) => {
                     let _previewing = self.previewing.lock().await;
@@ -157,7 +159,7 @@ impl Api {
             };
             (self.replace(&old, &plan.new, (comment, authorship), USUAL)).await?
         };
-        Ok(Attempt::Done(plan.complete(outcome, edit)))
+        Ok(Attempt::Done(plan.complete(outcome, edit).0.into()))
     }
 
     async fn try_peer_edit(
