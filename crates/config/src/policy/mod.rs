@@ -377,12 +377,6 @@ impl Policy {
         self.has_many_expressions
     }
 
-    /// How often its conditions go through a route's attributes, at worst.
-    #[inline]
-    pub fn readings(&self) -> usize {
-        self.effort.readings
-    }
-
     /// How many terms it has.
     pub fn term_count(&self) -> usize {
         self.terms.len()

@@ -102,7 +102,7 @@ impl Search {
             Compiler::new(Sets::default(), &text, strictness).term(&written, Default::default());
         let term = term.map_err(|it| format!("{}; {}", it.problem, it.remedy))?;
         let policy = Policy::new(Chain::default(), vec![term.into()], Verdict::Reject);
-        if policy.readings() > MOST_READINGS {
+        if policy.effort.readings > MOST_READINGS {
             return Err(too_much());
         }
         match policy.is_selective() {

@@ -144,7 +144,8 @@ fn a_step_of_import_counts_the_terms_of_the_policy() {
     const ROUTES: u32 = 200;
     for is_one_run in [false, true] {
         let term = |n| {
-            let prefix = format!("prefix = ['20.{n}.0.0/24'], ").repeat(is_one_run.into());
+            // The policy's index rules out no term by what stands under `not`.
+            let prefix = format!("not.not.prefix = ['20.{n}.0.0/24'], ").repeat(is_one_run.into());
             format!("{{ match = {{ {prefix}as_path = '_{n}$' }}, then.action = 'reject' }},")
         };
         let (mut owner, from) = with_group("", &String::from_iter((0..ROUTES).map(term)));
