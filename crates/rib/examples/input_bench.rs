@@ -1,4 +1,4 @@
-//! Times the way in on one core: the codec, an Adj-RIB-In, and the shards of one node in sixteen.
+//! Times the way in on one core: the codec, an Adj-RIB-In, and the shards of one node in three.
 //!
 //! `cargo run --release -p stratus-rib --example input_bench -- [FEEDS] [near|scattered] [LOCATIONS] [PATHS]`
 //!
@@ -12,14 +12,16 @@ use std::{error::Error, sync::Arc, time::Instant};
 
 use bgp::{
     AsPath, Attributes, Decoder, Dialect, Families, Family, Message, Nlri, Prefix, RouteBuffer,
+    WireRoute,
 };
+use bytes::Bytes;
 use config::{Config, Role};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_rib::{AdjIn, LocRib, RouteWriter, SessionId, ShardId, Shards, Source};
 use timing::Calls;
 
 const PREFIXES: u32 = 1_100_000;
-const OWNED_SHARDS: usize = stratus_rib::SHARDS / 16;
+const OWNED_SHARDS: usize = stratus_rib::SHARDS / 3;
 const BATCH: usize = 2048;
 
 const CONFIG: &str = r#"
@@ -46,11 +48,7 @@ fn main() -> Outcome<()> {
     let adj_in = time_adj_in(&first);
     let mut inputs = Vec::new();
     for number in 0..feeds {
-        let mut routes = AdjIn::default();
-        announce(&mut routes, &in_wire_form(&feed(number, scattered)));
-        let mut writer = RouteWriter::default();
-        owned().for_each(|shard| routes.write_shard(shard, &mut writer));
-        inputs.push(writer.take());
+        inputs.push(as_fed(&feed(number, scattered)));
     }
     time_shards(&inputs, config(feeds)?)?;
     drop(adj_in);
@@ -173,6 +171,29 @@ fn announce(adj_in: &mut AdjIn, sets: &[(&[u8], RouteBuffer)]) {
     }
 }
 
+/// What the owned shards are sent of a feed as it arrives, and as it is withdrawn, in the same order.
+fn as_fed(feed: &Feed) -> [Vec<Bytes>; 2] {
+    let (mut adj_in, mut writer) = (AdjIn::default(), RouteWriter::default());
+    let feed = in_wire_form(feed);
+    [true, false].map(|announces| {
+        Vec::from_iter(feed.chunks(1000).map(|sets| {
+            for (attrs, routes) in sets {
+                let write = |shard: ShardId, route: WireRoute<'_>| match announces {
+                    _ if shard.index() >= OWNED_SHARDS => {}
+                    true => writer.announce(attrs, route),
+                    false => writer.withdraw(route),
+                };
+                match routes.routes() {
+                    Some(routes) if announces => adj_in.announce(attrs, routes, write),
+                    Some(routes) => adj_in.withdraw(routes, write),
+                    None => {}
+                }
+            }
+            writer.take()
+        }))
+    })
+}
+
 fn time_adj_in(feed: &Feed) -> AdjIn {
     let feed = in_wire_form(feed);
     let (mut adj_in, mut calls, memory) = (AdjIn::default(), Calls::default(), heap_bytes());
@@ -188,10 +209,16 @@ fn time_adj_in(feed: &Feed) -> AdjIn {
         calls.time(|| adj_in.write_shard(shard, &mut RouteWriter::default()));
     }
     calls.report("write_shard", adj_in.len());
+    let count = adj_in.len();
+    for sets in feed.chunks(100) {
+        let routes = sets.iter().filter_map(|it| it.1.routes());
+        calls.time(|| routes.for_each(|routes| adj_in.withdraw(routes, |_, _| {})));
+    }
+    calls.report("Adj-RIB-In, withdraw", count);
     adj_in
 }
 
-fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
+fn time_shards(inputs: &[[Vec<Bytes>; 2]], config: Config) -> Outcome<()> {
     let mut shards = Shards::new(Arc::new(config), 0);
     let (mut calls, memory) = (Calls::default(), heap_bytes());
     for shard in owned() {
@@ -199,7 +226,7 @@ fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
         shards.activate(shard, &LocRib::default());
     }
     let mut deciding = Calls::default();
-    for (number, routes) in (0..).zip(inputs) {
+    for (number, [announced, _]) in (0..).zip(inputs) {
         let (session, address) = (SessionId(number.into()), [10, 0, 0, number]);
         shards.add_source(Source {
             session,
@@ -208,17 +235,28 @@ fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
             asn: 64500,
             role: Role::Ebgp,
         });
-        calls.time(|| shards.apply(session, routes, |_| true))?;
+        for routes in announced {
+            calls.time(|| shards.apply(session, routes, |_| true))?;
+        }
         settle(&mut shards, &mut deciding);
     }
     let (paths, sets) = (shards.path_count(), shards.set_count());
     assert!(paths > 0, "import has refused every route");
-    calls.report("apply, a feed a call", paths);
+    calls.report("apply, 1000 sets a call", paths);
     deciding.report("decide, after each feed", paths);
     println!(
         "  {paths} paths, {sets} sets, {} bytes a path",
         heap_bytes().saturating_sub(memory) / paths.max(1)
     );
+    let of_one_feed = paths / inputs.len();
+    for (what, lists) in ["announce again", "withdraw"].iter().zip(&inputs[0]).rev() {
+        for routes in lists {
+            calls.time(|| shards.apply(SessionId(0), routes, |_| true))?;
+        }
+        calls.report(what, of_one_feed);
+        settle(&mut shards, &mut calls);
+        calls.report("  and decide", of_one_feed);
+    }
     shards.remove_source(SessionId(0));
     settle(&mut shards, &mut calls);
     calls.report("decide, after a session ends", paths);

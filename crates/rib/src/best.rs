@@ -18,6 +18,7 @@ use crate::{SessionId, Step};
 
 /// What the later steps compare of a path's attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(Rust, packed)]
 pub(crate) struct Ties {
     pub(crate) neighbour_as: u32,
     pub(crate) med: u32,
@@ -183,7 +184,7 @@ impl<F: FnMut(&Contender, Step)> Running<'_, F> {
             .sort_unstable_by_key(|path| (path.ties.neighbour_as, path.ties.med));
         let mut lowest: Option<Ties> = None;
         self.keep(Step::Med, |path| {
-            lowest.take_if(|lowest| lowest.neighbour_as != path.ties.neighbour_as);
+            lowest.take_if(|lowest| { lowest.neighbour_as } != { path.ties.neighbour_as });
             lowest.get_or_insert(path.ties).med == path.ties.med
         });
     }

@@ -1,4 +1,4 @@
-//! The first steps of the decision process, whose values each path holds itself.
+//! The first steps of the decision process, whose values each path holds itself, in four bytes.
 
 use bgp::{Attributes, Family, Origin};
 
@@ -22,12 +22,65 @@ const IS_UNREACHABLE: u8 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Merit {
-    /// The first two steps share a byte with the family, as a shard holds millions of these.
+    /// The first two steps, and the family.
     flags: u8,
     first: u32,
     second: u64,
     pub(crate) as_path_len: u16,
     pub(crate) origin: Origin,
+}
+
+/// A [`Merit`] in four bytes. If one of these is lower than another, so is its merit.
+///
+/// Ordinary values fit. A step whose value does not, such as an AIGP metric, gets the nearest that does. The
+/// later steps are then left out, and the lowest bit is set.
+///
+/// ```text
+/// | flags: 4 | the two leading steps: 17 | AS path's length: 8 | origin: 2 | is cut: 1 |
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ShortMerit(u32);
+
+const FLAGS_AT: u32 = 28;
+const LEADING_AT: u32 = 11;
+const PATH_LENGTH_AT: u32 = 3;
+const IS_CUT: u32 = 1;
+
+impl ShortMerit {
+    #[inline]
+    pub(crate) fn bits(self) -> u32 {
+        self.0
+    }
+
+    /// Whether it lacks some of its merit. Another that is equal to it may then stand for a different one.
+    #[inline]
+    pub(crate) fn is_cut(self) -> bool {
+        self.0 & IS_CUT != 0
+    }
+
+    #[inline]
+    pub(crate) fn is_of_membership(self) -> bool {
+        (self.0 >> FLAGS_AT) as u8 & FAMILY_BITS == IS_MEMBERSHIP
+    }
+
+    /// The merit that it was made from, unless it is cut.
+    #[inline]
+    pub(crate) fn whole(self) -> Option<Merit> {
+        let (flags, leading) = ((self.0 >> FLAGS_AT) as u8, self.0 >> LEADING_AT);
+        let local_pref = |bits: u32| bits | !u32::from(u16::MAX);
+        let (first, second) = match flags & FAMILY_BITS {
+            IS_EVPN => (u32::MAX, local_pref(leading).into()),
+            IS_IP_VPN => (local_pref(leading >> 1), (leading & 1).into()),
+            _ => (local_pref(leading >> 1), u64::MAX),
+        };
+        (!self.is_cut()).then(|| Merit {
+            flags,
+            first,
+            second,
+            as_path_len: ((self.0 >> PATH_LENGTH_AT) as u8).into(),
+            origin: [Origin::Igp, Origin::Egp, Origin::Incomplete][self.0 as usize >> 1 & 3],
+        })
+    }
 }
 
 /// What the configuration makes of a path's communities.
@@ -74,6 +127,35 @@ impl Merit {
         merit.at_cost(attrs, igp_cost)
     }
 
+    #[inline]
+    pub(crate) fn short(self) -> ShortMerit {
+        // Each is a step's bits, and whether they say all of its value.
+        let local_pref = |inverted: u32| {
+            let bits = inverted.saturating_sub(!u32::from(u16::MAX));
+            (bits, u16::BITS, bits > 0)
+        };
+        let is_absent = |is_absent: bool| (is_absent.into(), 1, is_absent);
+        let [first, second] = match self.flags & FAMILY_BITS {
+            IS_EVPN => [
+                is_absent(self.first == u32::MAX),
+                local_pref(self.second as u32),
+            ],
+            IS_IP_VPN => [local_pref(self.first), (self.second as u32, 1, true)],
+            _ => [local_pref(self.first), is_absent(self.second == u64::MAX)],
+        };
+        let length = u32::from(self.as_path_len).min(u8::MAX.into());
+        let length = (length, u8::BITS, length < u8::MAX.into());
+        let (mut short, mut at) = (u32::from(self.flags) << FLAGS_AT, FLAGS_AT);
+        for (bits, width, is_exact) in [first, second, length, (self.origin as u32, 2, true)] {
+            at -= width;
+            short |= bits << at;
+            if !is_exact {
+                return ShortMerit(short | IS_CUT);
+            }
+        }
+        ShortMerit(short)
+    }
+
     /// That of the same path, if its next hop costs so much. Only the step of AIGP depends on that.
     pub(crate) fn at_cost(mut self, attrs: &Attributes, igp_cost: u32) -> Merit {
         if self.leading_steps()[1] == Step::Aigp {
@@ -94,10 +176,6 @@ impl Merit {
 
     pub(crate) fn is_stale(self) -> bool {
         self.flags & IS_STALE != 0
-    }
-
-    pub(crate) fn is_of_membership(self) -> bool {
-        self.flags & FAMILY_BITS == IS_MEMBERSHIP
     }
 
     /// What its [`Merit::leading_steps`] compare.
@@ -127,4 +205,46 @@ fn mobility(attrs: &Attributes) -> u32 {
 fn accumulated_cost(attrs: &Attributes, igp_cost: u32) -> u64 {
     let total = attrs.aigp().map(|it| it.saturating_add(igp_cost.into()));
     total.map_or(u64::MAX, |it| it.min(u64::MAX - 1))
+}
+
+#[test]
+fn short_merits_keep_the_order_of_merits_and_ordinary_ones_lose_nothing() {
+    let mut all = Vec::new();
+    for family in [
+        Family::Ipv4,
+        Family::Vpnv4,
+        Family::Evpn,
+        Family::RtConstrain,
+    ] {
+        for local_pref in [0, 1, 100, 65_534, 65_535, 65_536, 1 << 17, u32::MAX] {
+            for case in 0..3 * 7 * 3 {
+                let (special, length) =
+                    (case as u64 % 3, [0, 1, 2, 3, 254, 255, 999][case / 3 % 7]);
+                let origin = [Origin::Igp, Origin::Egp, Origin::Incomplete][case / 21];
+                let mut attrs = Attributes::default();
+                (attrs.local_pref, attrs.origin) = (Some(local_pref), origin);
+                attrs
+                    .communities
+                    .extend((special == 1).then_some(bgp::ACCEPT_OWN));
+                (attrs.extended_communities)
+                    .extend((special > 0).then_some(MAC_MOBILITY << 48 | special));
+                let marks = Marks {
+                    heeds_accept_own: true,
+                    is_stale: length == 1,
+                };
+                let mut merit =
+                    Merit::new(family, (&attrs, marks), length, 0).if_unreachable(length == 2);
+                if merit.leading_steps()[1] == Step::Aigp && special > 0 {
+                    merit.second = [0, u64::MAX - 1][special as usize - 1];
+                }
+                let fits = local_pref < 65_535
+                    && length < 255
+                    && (special == 0 || family == Family::Vpnv4);
+                assert_eq!(merit.short().whole(), fits.then_some(merit));
+                all.push(merit);
+            }
+        }
+    }
+    all.sort();
+    assert!(all.is_sorted_by_key(|merit| merit.short()));
 }

@@ -2,24 +2,38 @@
 //!
 //! A path holds a four-byte id where it would otherwise hold some seventy bytes of attributes.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, num::NonZeroU32};
 
 use hashbrown::HashTable;
 
-use crate::{Weight, family::spread, secret::SecretHash};
+use crate::{
+    Weight,
+    family::spread,
+    secret::SecretHash,
+    warm::{prefetch, prefetch_slice},
+};
 
 /// The index is in parts, so that growing it never moves more than a small share at once.
 const INDEX_PARTS: usize = 32;
 
 /// Names a string for as long as it has a user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct PoolId(u32);
+pub(crate) struct PoolId(NonZeroU32);
+
+impl PoolId {
+    #[inline]
+    pub(crate) fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+}
 
 /// Strings, each with a `T`. The same bytes with another `T` have another id, and are still kept once.
 pub(crate) struct Pool<T> {
     items: Vec<Item<T>>,
     free: Vec<PoolId>,
     string_count: usize,
+    additions: u64,
+    index_bytes: usize,
     total_bytes: usize,
     /// What the strings take on the heap.
     strings: Weight,
@@ -48,6 +62,8 @@ impl<T> Default for Pool<T> {
             items: Vec::new(),
             free: Vec::new(),
             string_count: 0,
+            additions: 0,
+            index_bytes: 0,
             total_bytes: 0,
             strings: Weight::default(),
             index: Default::default(),
@@ -60,7 +76,8 @@ fn part_of(hash: u32) -> usize {
 }
 
 impl<T: PartialEq> Pool<T> {
-    const ITEM_WEIGHT: Weight = Weight::ordinary(size_of::<Item<T>>() + size_of::<(u32, PoolId)>());
+    pub(crate) const ITEM_BYTES: usize = size_of::<Item<T>>();
+    const ITEM_WEIGHT: Weight = Weight::ordinary(Self::ITEM_BYTES + size_of::<(u32, PoolId)>());
 
     /// Finds or adds a string, and counts the caller as one of its users. `epoch` is part of `extra`.
     pub(crate) fn intern(&mut self, hash: u64, bytes: &[u8], extra: T, epoch: u64) -> PoolId {
@@ -92,21 +109,45 @@ impl<T: PartialEq> Pool<T> {
             hash,
             extra,
         };
-        let id = self.free.pop().unwrap_or(PoolId(self.items.len() as u32));
-        match self.items.get_mut(id.0 as usize) {
+        let id = self.free.pop().unwrap_or(PoolId(
+            NonZeroU32::MIN.saturating_add(self.items.len() as u32),
+        ));
+        match self.items.get_mut(id.index()) {
             Some(vacant) => *vacant = item,
             None => self.items.push(item),
         }
-        self.index[part_of(hash)].insert_unique(spread(hash.into()), (hash, id), |&(hash, _)| {
-            spread(hash.into())
-        });
+        let part = &mut self.index[part_of(hash)];
+        self.index_bytes -= part.allocation_size();
+        part.insert_unique(spread(hash.into()), (hash, id), |it| spread(it.0.into()));
+        self.index_bytes += part.allocation_size();
+        self.additions += 1;
         id
+    }
+
+    /// How many items it has ever added. While that stays the same, no id comes to name another.
+    #[inline]
+    pub(crate) fn additions(&self) -> u64 {
+        self.additions
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_item(&self, id: PoolId) {
+        prefetch(&self.items[id.index()]);
+    }
+
+    /// It reads the item, which should have been prefetched.
+    #[inline]
+    pub(crate) fn prefetch_bytes(&self, id: PoolId) {
+        match &self.items[id.index()].bytes {
+            Bytes::Own(bytes) => prefetch_slice(bytes),
+            &Bytes::Of(holder) => self.prefetch_item(holder),
+        }
     }
 
     #[inline]
     fn find(&self, hash: u32, is_wanted: impl Fn(&Item<T>) -> bool) -> Option<PoolId> {
         let is_it =
-            |&(other, id): &(u32, PoolId)| other == hash && is_wanted(&self.items[id.0 as usize]);
+            |&(other, id): &(u32, PoolId)| other == hash && is_wanted(&self.items[id.index()]);
         let found = self.index[part_of(hash)].find(spread(hash.into()), is_it);
         found.map(|&(_, id)| id)
     }
@@ -114,13 +155,13 @@ impl<T: PartialEq> Pool<T> {
     /// Counts one more user.
     #[inline]
     pub(crate) fn share(&mut self, id: PoolId) {
-        self.items[id.0 as usize].users += 1;
+        self.items[id.index()].users += 1;
     }
 
     /// Counts one user less, and frees the string after its last.
     #[inline]
     pub(crate) fn release(&mut self, id: PoolId) {
-        let item = &mut self.items[id.0 as usize];
+        let item = &mut self.items[id.index()];
         item.users -= 1;
         if item.users == 0 {
             self.remove(id);
@@ -134,35 +175,35 @@ impl<T: PartialEq> Pool<T> {
         let holder = self.holder_of(heir)?;
         let beside = beside.filter(|&it| it != heir && self.holder_of(it) == Some(holder));
         let others = u32::from(beside.is_some());
-        if self.items[holder.0 as usize].users != 1 + others {
+        if self.items[holder.index()].users != 1 + others {
             return None;
         }
         self.unlist(heir);
-        let old = &mut self.items[holder.0 as usize];
+        let old = &mut self.items[holder.index()];
         let bytes = std::mem::replace(&mut old.bytes, Bytes::Own(Box::default()));
         let hash = old.hash;
         old.users = 0;
         self.free.push(holder);
         let listed = self.index[part_of(hash)].find_mut(spread(hash.into()), |it| it.1 == holder);
         listed.expect("an item with a user is in the index").1 = heir;
-        let new = &mut self.items[heir.0 as usize];
+        let new = &mut self.items[heir.index()];
         (new.bytes, new.hash, new.users) = (bytes, hash, new.users + others);
         if let Some(beside) = beside {
-            self.items[beside.0 as usize].bytes = Bytes::Of(heir);
+            self.items[beside.index()].bytes = Bytes::Of(heir);
         }
         Some(Self::ITEM_WEIGHT)
     }
 
     #[inline]
     fn holder_of(&self, id: PoolId) -> Option<PoolId> {
-        match self.items[id.0 as usize].bytes {
+        match self.items[id.index()].bytes {
             Bytes::Own(_) => None,
             Bytes::Of(holder) => Some(holder),
         }
     }
 
     fn unlist(&mut self, id: PoolId) {
-        let hash = self.items[id.0 as usize].hash;
+        let hash = self.items[id.index()].hash;
         let part = &mut self.index[part_of(hash)];
         if let Ok(entry) = part.find_entry(spread(hash.into()), |&(_, other)| other == id) {
             entry.remove();
@@ -172,7 +213,7 @@ impl<T: PartialEq> Pool<T> {
     fn remove(&mut self, id: PoolId) {
         self.unlist(id);
         self.free.push(id);
-        let item = &mut self.items[id.0 as usize];
+        let item = &mut self.items[id.index()];
         match std::mem::replace(&mut item.bytes, Bytes::Own(Box::default())) {
             Bytes::Of(holder) => self.release(holder),
             Bytes::Own(bytes) => {
@@ -186,7 +227,7 @@ impl<T: PartialEq> Pool<T> {
     #[inline]
     pub(crate) fn bytes(&self, mut id: PoolId) -> &[u8] {
         loop {
-            match &self.items[id.0 as usize].bytes {
+            match &self.items[id.index()].bytes {
                 Bytes::Own(bytes) => return bytes,
                 &Bytes::Of(holder) => id = holder,
             }
@@ -195,7 +236,7 @@ impl<T: PartialEq> Pool<T> {
 
     #[inline]
     pub(crate) fn extra(&self, id: PoolId) -> &T {
-        &self.items[id.0 as usize].extra
+        &self.items[id.index()].extra
     }
 
     /// The length of all strings together.
@@ -207,14 +248,13 @@ impl<T: PartialEq> Pool<T> {
     pub(crate) fn weight(&self) -> Weight {
         // The pages of a large array are not resident until they are used.
         let offsets = self.items.len() * (size_of::<Item<T>>() + size_of::<PoolId>());
-        let index: usize = self.index.iter().map(HashTable::allocation_size).sum();
-        self.strings + Weight::ordinary(offsets + index)
+        self.strings + Weight::ordinary(offsets + self.index_bytes)
     }
 
     /// What would be freed with the user of an item, if it has exactly one.
     #[inline]
     pub(crate) fn weight_if_unshared(&self, id: PoolId) -> Option<Weight> {
-        let item = Some(&self.items[id.0 as usize]).filter(|it| it.users == 1)?;
+        let item = Some(&self.items[id.index()]).filter(|it| it.users == 1)?;
         let bytes = match &item.bytes {
             Bytes::Own(bytes) => Weight::of_set(bytes.len()),
             &Bytes::Of(holder) => self.weight_if_unshared(holder).unwrap_or_default(),

@@ -36,6 +36,12 @@ pub(super) struct Totals {
     pub(super) peak_paths: usize,
 }
 
+impl AsRef<Pool<RefreshEpoch>> for Totals {
+    fn as_ref(&self) -> &Pool<RefreshEpoch> {
+        &self.sets
+    }
+}
+
 /// The most that one route takes on its way to another node.
 #[inline]
 fn route_bytes<F: TableFormat>(key: &F::Key, attrs: &[u8]) -> usize {

@@ -177,4 +177,9 @@ impl<F: TableFormat> DirtyQueue<F> {
     pub(super) fn pop_waited(&mut self) -> Option<(BarrierId, F::Key)> {
         self.has_waited().then(|| self.waiting.pop_front())?
     }
+
+    /// The routes that [`DirtyQueue::pop_waited`] would give now.
+    pub(super) fn waited(&self) -> impl Iterator<Item = &F::Key> {
+        (self.waiting.iter()).map_while(|(barrier, key)| self.is_finished(*barrier).then_some(key))
+    }
 }

@@ -1,20 +1,22 @@
 //! One route of a shard: its paths, and what was last proposed for it.
 
-use std::num::NonZeroU64;
+use std::{hash::Hasher, num::NonZeroU64};
 
 use bgp::Payload;
+use siphasher::sip::SipHasher13;
 
 use super::{
     confirmation::{Confirmations, Stamp},
     dirty_queue::DirtyQueue,
-    store::{Candidate, SourceId, Store},
+    paths::{Candidate, Paths, SourceId, Tally, enough_next_hops},
+    store::Store,
 };
-use crate::{Decision, PolicyVersion, best::Merit, family::TableFormat, selection::Choice};
+use crate::{Decision, PolicyVersion, family::TableFormat, selection::Choice};
 
 #[derive(Clone, Default)]
 pub(super) struct Entry<F: TableFormat> {
-    pub(super) paths: Vec<Candidate<F::Payload>>,
-    pub(super) proposed: Option<Fingerprint<F::Payload>>,
+    pub(super) paths: Paths<F::Payload>,
+    pub(super) proposed: Option<Fingerprint>,
     /// What its last decision and the fallbacks of that weigh in the Loc-RIB, by [`weight_of`]. The oldest counts as one.
     pub(super) levels: u8,
     /// What was last proposed may not be what the shard's version decides. It may lack a location, or some paths.
@@ -26,20 +28,27 @@ pub(super) struct Entry<F: TableFormat> {
     pub(super) stamp: Stamp,
 }
 
+// A VPN route with one path takes nothing else.
+const _: () = assert!(size_of::<Entry<bgp::Opaque>>() <= 56);
+
 /// What says which of a route's paths count: its shard's version, and how many paths that chooses.
 pub(super) type Scope = (PolicyVersion, usize);
 
-/// The hash of a decision, so that the shard need not keep the decision itself.
+/// The hash of a decision and its payload, so that the shard need not keep those.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Fingerprint<P>(pub(super) NonZeroU64, pub(super) P);
+pub(super) struct Fingerprint(NonZeroU64);
 
-impl<P: Payload> Fingerprint<P> {
+impl Fingerprint {
     #[inline]
-    pub(super) fn of(Choice { decision, payload }: Choice<'_, P>) -> Self {
-        Fingerprint(
-            NonZeroU64::new(decision.hash()).unwrap_or(NonZeroU64::MIN),
-            payload,
-        )
+    pub(super) fn of<P: Payload>(Choice { decision, payload }: Choice<'_, P>) -> Self {
+        let mut hash = decision.hash();
+        if payload != P::WITHDRAWN {
+            // No peer knows the decision's hash, so it serves as the key.
+            let mut hasher = SipHasher13::new_with_keys(hash, 0);
+            payload.hash(&mut hasher);
+            hash = hasher.finish();
+        }
+        Fingerprint(NonZeroU64::new(hash).unwrap_or(NonZeroU64::MIN))
     }
 }
 
@@ -50,24 +59,22 @@ pub(super) fn weight_of(decision: Decision<'_>) -> u8 {
 }
 
 impl<F: TableFormat> Entry<F> {
-    #[inline]
-    pub(super) fn offset_of(&self, source: SourceId, path_id: u32) -> Option<usize> {
-        self.paths
-            .iter()
-            .position(|path| (path.source, path.path_id) == (source, path_id))
-    }
-
-    /// Whether a path of this merit loses to `depth` others with distinct next hops before MED is
+    /// Whether a path loses to `depth` others with distinct next hops before MED is
     /// compared. Only then is it sure that its coming or going changes nothing.
     #[inline]
-    pub(super) fn outranks(&self, merit: Merit, depth: usize, store: &Store) -> bool {
-        let mut better = self.paths.iter().filter(|path| path.merit < merit);
-        match depth {
-            // The better ones may be hidden from a group that is then sent this one.
-            _ if merit.is_of_membership() => false,
-            1 => better.next().is_some(),
-            _ => crate::best::enough_exits(better.map(|it| store.next_hop(it)), depth).is_some(),
-        }
+    pub(super) fn outranks(
+        &self,
+        path: &Candidate<F::Payload>,
+        depth: usize,
+        store: &Store,
+    ) -> bool {
+        let may_be_better = |it: &&Candidate<_>| {
+            it.merit < path.merit || it.merit == path.merit && it.merit.is_cut()
+        };
+        let better = (self.paths.iter().take_while(may_be_better))
+            .filter(|it| store.compare(it, path).is_lt());
+        // The better ones of a membership may be hidden from a group that is then sent this one.
+        !path.merit.is_of_membership() && enough_next_hops(better, depth).is_some()
     }
 
     /// Notes a decision as the last.
@@ -94,8 +101,8 @@ impl<F: TableFormat> Entry<F> {
     /// Whether a path has died that is not outranked.
     #[inline]
     pub(super) fn has_dead(&self, store: &Store, (version, depth): Scope) -> bool {
-        let dead = self.paths.iter().filter(|it| store.is_over(it, version));
-        (dead.map(|it| it.merit).min()).is_some_and(|it| !self.outranks(it, depth.max(1), store))
+        let best_dead = (store.over(&self.paths, version)).min_by(|a, b| store.compare(a, b));
+        best_dead.is_some_and(|it| !self.outranks(it, depth.max(1), store))
     }
 
     /// Whether what was last proposed is the decision of all its paths, as far as it knows.
@@ -125,17 +132,15 @@ impl<F: TableFormat> Entry<F> {
     pub(super) fn drop_dead(
         &mut self,
         key: &F::Key,
-        (store, scope, path_count): (&mut Store, Scope, &mut usize),
+        (store, scope, tally): (&mut Store, Scope, &mut Tally),
         confirmations: &mut Confirmations<F>,
         dirty_queue: &mut DirtyQueue<F>,
     ) -> bool {
-        if !self.paths.iter().any(|it| store.is_over(it, scope.0)) {
+        if store.over(&self.paths, scope.0).next().is_none() {
             return false;
         }
         let counts = self.has_dead(store, scope);
-        *path_count -= self.paths.len();
-        store.drop_ended(&mut self.paths, scope.0);
-        *path_count += self.paths.len();
+        store.drop_ended((&mut self.paths, tally), scope.0);
         if counts {
             confirmations.note_input(key, &mut self.stamp, || false, dirty_queue);
         }

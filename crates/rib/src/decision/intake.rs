@@ -2,14 +2,15 @@
 
 use std::borrow::Cow;
 
-use bgp::{Family, Reader, with_format};
+use bgp::{ByFamily, Family, Reader, Route, with_format};
 use config::Destination;
 use guard::{Bug, Cost, Incident, Stage};
 
 use super::{
     Shards,
     import_rules::RulesByVersion,
-    store::{Age, Set, SourceId, Store},
+    paths::SourceId,
+    store::{Age, Set, Store},
     table::PathTable,
 };
 use crate::{
@@ -18,8 +19,6 @@ use crate::{
     import::{Buffers, Import},
     limits::SEARCHED_PER_BYTE,
     routes::Run,
-    tables::tables,
-    warm::WARM_RUN,
 };
 
 impl Shards {
@@ -61,16 +60,13 @@ impl Shards {
             store: &mut self.store,
             buffers: &mut self.buffers,
             classes: Classes::default(),
+            prefetched: ByFamily::default(),
         };
         let was_in_mid_prefix = self.in_mid_prefix.contains(&session);
         let mut reader = Reader::new(routes);
-        let mut ahead = reader;
         while !reader.is_empty() {
-            if ahead.rest().len() == reader.rest().len() {
-                read_ahead(&self.tables, &mut ahead)?;
-            }
             let run = Run::read(&mut reader)?;
-            let left = with_format!(run.family, F => intake.take(run, self.tables.of_mut::<F>(run.family), &accept, budget_bytes))?;
+            let left = with_format!(run.family, F => intake.take((run, reader), self.tables.of_mut::<F>(run.family), &accept, budget_bytes))?;
             self.is_flooded |= run.label.is_flood && Family::UNICAST.contains(&run.family);
             if run.label.is_unfinished {
                 self.in_mid_prefix.insert(session);
@@ -99,22 +95,6 @@ impl Shards {
     }
 }
 
-/// Brings the paths of the next runs' routes into the cache.
-fn read_ahead(tables: &tables!(PathTable), reader: &mut Reader<'_>) -> Result<(), Malformed> {
-    let (mut count, mut read) = (0, 0);
-    while count < WARM_RUN / 4 && !reader.is_empty() {
-        let run = Run::read(reader)?;
-        with_format!(run.family, F => run.for_some::<F>(|route, _| {
-            let held = tables.of::<F>(run.family).shard(F::shard(&route.key));
-            read ^= held.and_then(|it| it.paths(&route.key).first()).map_or(0, |it| it.path_id);
-            count += 1;
-            count < WARM_RUN
-        }))?;
-    }
-    std::hint::black_box(read);
-    Ok(())
-}
-
 /// Takes in the runs of one session.
 struct Intake<'a> {
     id: SourceId,
@@ -124,6 +104,8 @@ struct Intake<'a> {
     store: &'a mut Store,
     buffers: &'a mut Buffers,
     classes: Classes,
+    /// How many of the next routes have been prefetched.
+    prefetched: ByFamily<u8>,
 }
 
 impl Intake<'_> {
@@ -132,7 +114,7 @@ impl Intake<'_> {
     #[inline]
     fn take<'r, F: TableFormat>(
         &mut self,
-        run: Run<'r>,
+        (run, following): (Run<'r>, Reader<'r>),
         table: &mut PathTable<F>,
         accept: impl Fn(ShardId) -> bool,
         budget_bytes: &mut usize,
@@ -145,6 +127,7 @@ impl Intake<'_> {
             store,
             buffers,
             classes,
+            prefetched,
         } = self;
         let age = Age {
             family: run.family,
@@ -158,7 +141,7 @@ impl Intake<'_> {
             !store.is_dead(*id, age) && !store.suspects.holds_route(source.address, attrs)
         });
         table.dirty_queue.is_fed_a_flood = run.label.is_flood && table.rounds.is_flooded;
-        let read = run.for_some::<F>(|route, _| {
+        let mut take_one = |route: Route<F>, table: &mut PathTable<F>, store: &mut Store| {
             let shard = F::shard(&route.key);
             let Some(held) = table.shards[shard.index()]
                 .as_mut()
@@ -207,7 +190,26 @@ impl Intake<'_> {
                 None => held.remove(&route, *id, store, &mut table.dirty_queue),
             }
             true
-        });
+        };
+        let (prefetched, mut rest) = (&mut prefetched[run.family], run);
+        let read = loop {
+            if *prefetched == 0 {
+                *prefetched = table.prefetch_input((rest, following), *id, store);
+            }
+            let mut has_paused = false;
+            let read = rest.for_some::<F>(|route, _| {
+                let Some(fewer) = prefetched.checked_sub(1) else {
+                    return false;
+                };
+                *prefetched = fewer;
+                has_paused = !take_one(route, table, store);
+                !has_paused
+            });
+            match read {
+                Ok(Some(left)) if !has_paused => rest = left,
+                _ => break read,
+            }
+        };
         table.dirty_queue.is_fed_a_flood = false;
         let cost_bytes = classes.clear(store)
             + buffers.take_written_bytes()

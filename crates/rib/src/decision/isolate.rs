@@ -4,11 +4,7 @@
 
 use guard::{Bug, Cost, Incident, Pace, Stage};
 
-use super::{
-    path_ids::PathIds,
-    ranker::Ranker,
-    store::{Candidate, Store},
-};
+use super::{path_ids::PathIds, paths::Candidate, ranker::Ranker, store::Store};
 use crate::family::TableFormat;
 
 /// A choice among more paths than this can take milliseconds.

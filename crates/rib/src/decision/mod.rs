@@ -17,7 +17,9 @@ mod import_rules;
 mod intake;
 mod isolate;
 mod path_ids;
+mod paths;
 mod postponed;
+mod prefetch;
 mod ranker;
 mod reconsider;
 mod renumber;
@@ -41,7 +43,8 @@ use serde::{Deserialize, Serialize};
 pub use self::postponed::Progress;
 use self::{
     import_rules::RulesByVersion,
-    store::{Candidate, Store},
+    paths::Candidate,
+    store::Store,
     table::{PathTable, Room},
 };
 use crate::{
@@ -554,7 +557,7 @@ impl Shards {
     pub fn deciding_path_count(&self) -> usize {
         let each = each_table!(&self.tables, table => {
             let deciding = table.shards.iter().flatten().filter(|it| it.is_deciding());
-            deciding.map(|it| it.path_count).sum::<usize>()
+            deciding.map(|it| it.tally.paths).sum::<usize>()
         });
         each.iter().sum()
     }

@@ -158,6 +158,11 @@ impl PathIds {
         })))
     }
 
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        self.0.as_deref().inspect(|&it| crate::warm::prefetch(it));
+    }
+
     /// Which ranking a location had. Unless the configuration has changed, it was the one of this `number`.
     #[inline]
     pub(super) fn ranking_of(&self, number: usize, location: LocationId) -> Option<u16> {

@@ -14,7 +14,8 @@ use hashbrown::HashMap;
 
 use super::{
     path_ids::{Likenesses, PathIds},
-    store::{Candidate, Store},
+    paths::{Candidate, leaders},
+    store::Store,
     turns::Turns,
 };
 use crate::{
@@ -25,9 +26,6 @@ use crate::{
     secret::SecretHash,
     selection::{Choice, Path, Pick, Picks, Ranking},
 };
-
-/// A route whose candidates take more is not compared with the last.
-const COMPARED_BYTES: usize = 16 << 10;
 
 /// An export policy reads about so many bytes in the time that best-path selection takes over one path.
 const BYTES_OF_ONE_EFFORT: usize = 8;
@@ -76,10 +74,12 @@ struct Work {
 /// All that the last ranked decision was made from. Neighbouring prefixes mostly have the same paths.
 #[derive(Default)]
 struct Last {
-    field: Vec<Contender>,
-    costs: Vec<u32>,
-    /// The field's paths, and those of the route in hand.
-    paths: [Vec<u8>; 2],
+    /// The leading paths that it had, and those of the route in hand. The first is empty if it cannot be repeated.
+    leaders: [Vec<u8>; 2],
+    /// By [`Store::additions`]. The paths name their sets and sources by ids, which can be reused.
+    additions: u64,
+    /// The offset of its best path.
+    best: usize,
     /// Those before it, and its own.
     ids: [Option<PathIds>; 2],
 }
@@ -132,6 +132,7 @@ impl Ranker {
                 false => Arc::default(),
             };
             self.known_costs.clear();
+            self.last.leaders[0].clear();
         }
     }
 
@@ -163,51 +164,54 @@ impl Ranker {
         paths: &[Candidate<P>],
         ids: Option<&PathIds>,
     ) -> (Choice<'_, P>, Option<PathIds>) {
-        self.gather(store, paths);
+        let leaders = leaders(paths, self.depth);
+        let [former, present] = &mut self.last.leaders;
+        present.clear();
+        leaders.iter().for_each(|path| path.write_identity(present));
+        self.effort += leaders.len();
+        let is_repeat = self.recipients.is_empty()
+            && (&*present, store.additions()) == (&*former, self.last.additions)
+            && ids == self.last.ids[0].as_ref();
+        if !is_repeat {
+            former.clear();
+            let new_ids = self.rank(store, (paths, leaders), ids);
+            self.last.leaders.swap(0, 1);
+            self.last.additions = store.additions();
+            self.last.ids = [ids.cloned(), new_ids];
+        }
+        let payload = paths[self.last.best].payload;
+        (self.writer.last(payload), self.last.ids[1].clone())
+    }
+
+    /// Has the writer make a decision. Returns its ids, if the last had some.
+    fn rank<P: Payload>(
+        &mut self,
+        store: &Store,
+        (paths, leaders): (&[Candidate<P>], &[Candidate<P>]),
+        ids: Option<&PathIds>,
+    ) -> Option<PathIds> {
+        self.gather(store, leaders);
         let path = |it: &Contender| (store.path(&paths[it.offset]), paths[it.offset].payload);
         // Any path of a membership may be chosen, also one outside the field.
         let needs_only_field = self.recipients.is_empty() || paths.len() == 1;
         if let ([only], None, true) = (&self.field[..], &ids, needs_only_field) {
-            let (path, payload) = path(only);
-            self.last.field.clear();
-            let decision = self.writer.single(path);
-            return (Choice { decision, payload }, None);
+            self.last.best = only.offset;
+            self.writer.single(path(only).0);
+            return None;
         }
         self.look_up_costs(store, paths);
-        let [former, present] = &mut self.last.paths;
-        present.clear();
-        for (path, payload) in self.field.iter().map(path) {
-            guard::progress();
-            if present.len() <= COMPARED_BYTES {
-                path.write(present);
-                payload.write(present);
-            }
-        }
-        let is_repeat = self.recipients.is_empty()
-            && present.len() <= COMPARED_BYTES
-            && (&*present, &self.field, &self.costs)
-                == (&*former, &self.last.field, &self.last.costs)
-            && ids == self.last.ids[0].as_ref();
-        if !is_repeat {
-            std::mem::swap(former, present);
-            self.rank_all(|it| store.next_hop(&paths[it.offset]), path, ids);
-            let Work {
-                rankings,
-                of_location,
-                likenesses,
-                ..
-            } = &self.work;
-            let new_ids =
-                ids.map(|_| PathIds::of(&self.locations, of_location, rankings, likenesses));
-            self.last.ids = [ids.cloned(), new_ids];
-            self.last.field.clone_from(&self.field);
-            std::mem::swap(&mut self.last.costs, &mut self.costs);
-            self.rank_for_recipients(store, paths);
-            self.writer
-                .ranked(&self.work.rankings, |at| path(&self.field[at]));
-        }
-        let (_, payload) = path(&self.field[self.work.rankings[0].picks[0].path]);
-        (self.writer.last(payload), self.last.ids[1].clone())
+        self.rank_all(|it| store.next_hop(&paths[it.offset]), path, ids);
+        let Work {
+            rankings,
+            of_location,
+            likenesses,
+            ..
+        } = &self.work;
+        let new_ids = ids.map(|_| PathIds::of(&self.locations, of_location, rankings, likenesses));
+        self.rank_for_recipients(store, paths);
+        (self.writer).ranked(&self.work.rankings, |at| path(&self.field[at]));
+        self.last.best = self.field[self.work.rankings[0].picks[0].path].offset;
+        new_ids
     }
 
     /// Gives each the ranking of its location, unless it may not be sent the best path of that. It then gets the
@@ -251,13 +255,13 @@ impl Ranker {
         field.clear();
         field
             .extend((paths.iter().enumerate()).map(|(offset, path)| store.contender(offset, path)));
-        // Each pick sorts its leaders to compare MEDs, which is quick if they are in that order already.
+        // Each pick sorts its equals to compare MEDs, which is quick if they are in that order already.
         field.sort_unstable_by_key(|path| (path.merit, path.ties.neighbour_as, path.ties.med));
         let next_hops = field.iter().map(|it| store.next_hop(&paths[it.offset]));
         if let Some(last) = best::enough_exits(next_hops, self.depth).map(|at| field[at]) {
             field.retain(|path| path.merit <= last.merit);
         }
-        self.effort += 4 * paths.len();
+        self.effort += 3 * paths.len();
         if self.depth == 1 {
             // The steps before the IGP cost are the same everywhere.
             self.left.clear();

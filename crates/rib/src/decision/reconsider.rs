@@ -18,8 +18,9 @@ use super::{
     Shards,
     dirty_queue::DirtyQueue,
     intake::judge,
+    paths::{Candidate, PathName, Paths, Tally},
     shard::Shard,
-    store::{Candidate, Set, SourceId, Store},
+    store::{Set, Store},
 };
 use crate::{
     LocRib, PolicyVersion, RoasAndCosts, SessionId, ShardId,
@@ -51,7 +52,8 @@ const LEAD_TICKS: u32 = 200;
 pub(super) struct Basis<F: TableFormat> {
     roas_and_costs: Arc<RoasAndCosts>,
     transition: Option<Transition<F>>,
-    dormant: KeyMap<F, Vec<Candidate<F::Payload>>>,
+    dormant: KeyMap<F, Paths<F::Payload>>,
+    dormant_tally: Tally,
 }
 
 #[derive(Clone)]
@@ -89,19 +91,19 @@ impl<F: TableFormat> Basis<F> {
         path: Candidate<F::Payload>,
         store: &mut Store,
     ) {
-        let paths = (self.dormant).get_or_insert_with(key, || Vec::with_capacity(1));
-        paths.push(path);
+        let paths = (self.dormant).get_or_insert_with(key, Paths::default);
+        paths.insert(path, &mut self.dormant_tally);
         store.note_added(paths);
     }
 
     #[inline]
-    pub(super) fn drop_dormant(&mut self, key: &F::Key, name: (SourceId, u32), store: &mut Store) {
+    pub(super) fn drop_dormant(&mut self, key: &F::Key, name: PathName, store: &mut Store) {
         if self.dormant.len() > 0
             && let Some(paths) = self.dormant.get_mut(key)
         {
-            store.searched += paths.len();
-            if let Some(at) = paths.iter().position(|it| (it.source, it.path_id) == name) {
-                store.drop_path(paths.swap_remove(at));
+            store.searched += paths.effort_of_change();
+            if let Some(at) = paths.offset_of(name) {
+                store.drop_path(paths.remove(at, &mut self.dormant_tally));
             }
             if paths.is_empty() {
                 self.dormant.remove(key);
@@ -125,7 +127,7 @@ impl<F: TableFormat> Basis<F> {
             return 0;
         };
         let count = paths.len();
-        store.drop_ended(paths, version);
+        store.drop_ended((paths, &mut self.dormant_tally), version);
         if paths.is_empty() {
             self.dormant.remove(key);
         }
@@ -133,10 +135,10 @@ impl<F: TableFormat> Basis<F> {
     }
 
     pub(super) fn trim(&mut self) -> usize {
-        self.dormant.trim()
+        self.dormant.trim() + self.dormant_tally.heap_bytes
     }
 
-    pub(super) fn into_dormant(self) -> impl Iterator<Item = Vec<Candidate<F::Payload>>> {
+    pub(super) fn into_dormant(self) -> impl Iterator<Item = Paths<F::Payload>> {
         self.dormant.into_values()
     }
 }
@@ -363,7 +365,7 @@ impl<F: TableFormat> Slice<'_, F> {
             .basis
             .dormant
             .get(key)
-            .map_or(&[][..], Vec::as_slice);
+            .map_or(&[][..], |paths| paths);
         let count = weighed.len() + dormant.len();
         let mut touched = Vec::new();
         for path in weighed.iter().chain(dormant) {

@@ -14,19 +14,23 @@ use super::{
     import_rules::ImportRules,
     isolate,
     path_ids::PathIds,
+    paths::{Candidate, Retired, SourceId, Tally},
     postponed::Postponed,
+    prefetch::{self, ROUTES_AHEAD},
     ranker::Ranker,
     reconsider::Basis,
-    store::{Candidate, SourceId, Store},
+    store::Store,
     sweeps::Review,
 };
 use crate::{
-    LogIndex, PolicyVersion, batch::PartWriter, depths::Depths, family::TableFormat,
-    key_map::KeyMap, limits::REVIEWED_PATHS,
+    LogIndex, PolicyVersion,
+    batch::PartWriter,
+    depths::Depths,
+    family::TableFormat,
+    key_map::{KeyMap, Probe},
+    limits::REVIEWED_PATHS,
+    selection::Choice,
 };
-
-/// What a route's array of paths has to spare, on average.
-const SPARE_PATH_BYTES: usize = 28;
 
 /// A shard's share of over half a second of 100,000 changes a second.
 const RECENT_ROUTES: usize = 256;
@@ -38,7 +42,7 @@ pub(super) struct Shard<F: TableFormat> {
     version: PolicyVersion,
     entries: KeyMap<F, Entry<F>>,
     /// How many paths those have, with the dead ones that no sweep has reached.
-    pub(super) path_count: usize,
+    pub(super) tally: Tally,
     /// The last routes that had input before it was activated. Its last owner may have died without
     /// deciding them, so they do not wait for the review.
     recent: VecDeque<F::Key>,
@@ -201,7 +205,7 @@ impl<F: TableFormat> Shard<F> {
         for (key, entry) in self.entries.iter_mut() {
             let is_current = entry.is_current(store, (self.version, self.depth));
             (self.confirmations).restart(&key, &mut entry.stamp, || is_current, dirty_queue);
-            needs_review |= entry.paths.iter().any(|it| store.is_over(it, self.version));
+            needs_review |= store.over(&entry.paths, self.version).next().is_some();
             if entry.proposed.is_none() {
                 continue;
             }
@@ -239,7 +243,7 @@ impl<F: TableFormat> Shard<F> {
             self.remove(route, path.source, store, dirty_queue);
             self.basis.add_dormant(&route.key, path, store);
         } else {
-            (self.basis).drop_dormant(&route.key, (path.source, path.path_id), store);
+            (self.basis).drop_dormant(&route.key, path.name(), store);
             self.insert(&route.key, path, store, dirty_queue);
         }
     }
@@ -257,13 +261,14 @@ impl<F: TableFormat> Shard<F> {
             stamp: self.confirmations.recall(key),
             ..Entry::default()
         });
-        store.searched += entry.paths.len();
+        store.searched += entry.paths.effort_of_change();
         if is_deciding {
             store.note_announced(path.source);
         }
-        let offset = entry.offset_of(path.source, path.path_id);
-        let merit = offset.map_or(path.merit, |at| path.merit.min(entry.paths[at].merit));
-        let counts = is_deciding && !entry.outranks(merit, self.depth, store);
+        let offset = entry.paths.offset_of(path.name());
+        let outranks = |path| entry.outranks(path, self.depth, store);
+        let counts =
+            is_deciding && !(outranks(&path) && offset.is_none_or(|at| outranks(&entry.paths[at])));
         if counts {
             let (input, paths) = ((key, path.source), (&*store, (self.version, self.depth)));
             entry.note_input(input, paths, &mut self.confirmations, dirty_queue);
@@ -271,14 +276,9 @@ impl<F: TableFormat> Shard<F> {
         let bucket = || store.bucket::<F>(key, &path);
         (self.postponed).note_input((key, &mut entry.queued), counts, bucket, dirty_queue);
         if let Some(offset) = offset {
-            store.drop_path(std::mem::replace(&mut entry.paths[offset], path));
+            store.drop_path(entry.paths.replace(offset, path));
         } else {
-            if entry.paths.len() == entry.paths.capacity() {
-                // Doubling would waste a third of the largest thing that a shard holds.
-                entry.paths.reserve_exact(2 + entry.paths.len() / 8);
-            }
-            entry.paths.push(path);
-            self.path_count += 1;
+            entry.paths.insert(path, &mut self.tally);
             store.note_added(&entry.paths);
         }
     }
@@ -296,17 +296,16 @@ impl<F: TableFormat> Shard<F> {
         let Some(entry) = self.entries.get_mut(key) else {
             return;
         };
-        store.searched += entry.paths.len();
-        let Some(offset) = entry.offset_of(source, *path_id) else {
+        store.searched += entry.paths.effort_of_change();
+        let Some(offset) = entry.paths.offset_of((source, *path_id)) else {
             return;
         };
-        let counts = is_deciding && !entry.outranks(entry.paths[offset].merit, self.depth, store);
+        let counts = is_deciding && !entry.outranks(&entry.paths[offset], self.depth, store);
         if counts {
             let paths = (&*store, (self.version, self.depth));
             entry.note_input((key, source), paths, &mut self.confirmations, dirty_queue);
         }
-        let path = entry.paths.swap_remove(offset);
-        self.path_count -= 1;
+        let path = entry.paths.remove(offset, &mut self.tally);
         if !entry.is_needed() && self.loaded.is_none() {
             self.forget(key);
         } else if entry.paths.is_empty() && entry.proposed.is_some() && !dirty_queue.is_fed_a_flood
@@ -354,7 +353,7 @@ impl<F: TableFormat> Shard<F> {
         emptied.iter().for_each(|key| _ = entries.remove(key));
         *self = Shard {
             entries,
-            path_count: self.path_count,
+            tally: self.tally,
             has_new_dead: true,
             phase: if is_current {
                 Phase::Filling
@@ -439,14 +438,14 @@ impl<F: TableFormat> Shard<F> {
         self.shallow > 0
     }
 
-    /// The memory that it takes, but for its paths. What many routes have left is given back.
+    /// The memory that it takes, but for attribute sets. What many routes have left is given back.
     pub(super) fn trim(&mut self) -> usize {
         self.entries.trim()
             + self.path_ids.trim()
             + self.postponed.bytes()
             + self.confirmations.trim()
             + self.basis.trim()
-            + self.entries.len() * SPARE_PATH_BYTES
+            + self.tally.heap_bytes
     }
 
     /// About how many routes and paths it has together, by a sample of the routes.
@@ -483,23 +482,24 @@ impl<F: TableFormat> Shard<F> {
         while reviewed < REVIEWED_PATHS
             && let Some(ref key) = review.left.pop()
         {
+            if review.left.len().is_multiple_of(ROUTES_AHEAD) {
+                let next = review.left.iter().rev().take(ROUTES_AHEAD);
+                prefetch::for_deciding(next.map(|key| (self.probe(key), 1)), store);
+            }
             reviewed += self.basis.drop_dead(key, self.version, store);
             let Some(entry) = self.entries.get_mut(key) else {
                 continue;
             };
             reviewed += 1 + entry.paths.len();
-            let live = (
-                &mut *store,
-                (self.version, self.depth),
-                &mut self.path_count,
-            );
+            let live = (&mut *store, (self.version, self.depth), &mut self.tally);
             // A dead path that made it shallow may have been announced again, which queues nothing if it loses.
             let may_differ = entry.drop_dead(key, live, &mut self.confirmations, dirty_queue)
                 || review.thorough
                 || entry.is_shallow;
             if may_differ && is_deciding {
                 let paths = &entry.paths;
-                let best = isolate::choose(paths, || store.choose(paths).map(Fingerprint::of));
+                let name = |it: Choice<'_, _>| (Fingerprint::of(it), it.decision.hash());
+                let best = isolate::choose(paths, || store.choose(paths).map(name));
                 let best =
                     best.map_err(|bug| isolate::blame::<F>(bug, key, paths, store, None, None));
                 let Ok(best) = best else {
@@ -507,7 +507,9 @@ impl<F: TableFormat> Shard<F> {
                     break;
                 };
                 match best {
-                    best if best == entry.proposed && !(review.ranked && best.is_some()) => {
+                    best if best.unzip().0 == entry.proposed
+                        && !(review.ranked && best.is_some()) =>
+                    {
                         self.shallow -= entry.deepen(self.is_unconfirmed, dirty_queue);
                     }
                     None => {
@@ -524,7 +526,7 @@ impl<F: TableFormat> Shard<F> {
                         entry.queued = false;
                         entry.queue(key, dirty_queue);
                     }
-                    Some(Fingerprint(hash, _)) => {
+                    Some((_, hash)) => {
                         entry.queued = true;
                         review.differing.push((hash, key.clone()));
                     }
@@ -564,12 +566,27 @@ impl<F: TableFormat> Shard<F> {
         }
     }
 
+    #[inline]
+    pub(super) fn depth(&self) -> usize {
+        self.depth
+    }
+
+    #[inline]
+    pub(super) fn probe(&self, key: &F::Key) -> Probe<'_, F, Entry<F>> {
+        self.entries.probe(key)
+    }
+
+    #[inline]
+    pub(super) fn probe_path_ids(&self, key: &F::Key) -> Option<Probe<'_, F, PathIds>> {
+        (self.depth > 1).then(|| self.path_ids.probe(key))
+    }
+
     pub(super) fn paths(&self, key: &F::Key) -> &[Candidate<F::Payload>] {
         self.entries.get(key).map_or(&[], |entry| &entry.paths)
     }
 
     /// Gives up all paths, for the caller to drop at leisure.
-    pub(super) fn retire(self, retired: &mut Vec<Vec<Candidate<F::Payload>>>) {
+    pub(super) fn retire(self, retired: &mut Retired<F::Payload>) {
         retired.extend(self.entries.into_values().map(|entry| entry.paths));
         retired.extend(self.basis.into_dormant());
     }

@@ -1,9 +1,10 @@
 //! What the paths of all shards and families share: their sources, and their imported attribute sets.
 //!
-//! A path holds the values of the first three steps of the decision process itself. Those settle
-//! most choices, which then read one short array and follow no pointer.
+//! A path holds the values of the first steps of the decision process itself. Those settle
+//! most choices, which then read one set: the winner's.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
     net::IpAddr,
@@ -14,6 +15,7 @@ use guard::Suspects;
 use hashbrown::{HashMap, hash_map::Entry};
 
 use super::import_rules::RulesByVersion;
+use super::paths::{Candidate, NextHopTag, Paths, SourceId, Tally, leaders};
 use super::sweeps::Sweeps;
 use crate::{
     Decision, Path, PolicyVersion, RefreshEpoch, RoasAndCosts, SHARDS, SessionId, ShardId, Source,
@@ -22,46 +24,39 @@ use crate::{
     family::TableFormat,
     import::{Buffers, Imported},
     loc_rib::Bucket,
+    merit::ShortMerit,
     pool::{Pool, PoolId},
     secret::SecretHash,
     selection::Choice,
 };
 
-/// A source's offset in the store. It is reused once the source and all its paths are gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct SourceId(u32);
-
-/// One accepted path to a route.
-#[derive(Clone, Copy)]
-pub(super) struct Candidate<P> {
-    pub(super) source: SourceId,
-    pub(super) path_id: u32,
-    set: PoolId,
-    pub(super) merit: Merit,
-    pub(super) payload: P,
-}
-
 /// An imported attribute set, kept alive until it is given to [`Store::release_set`].
 pub(super) struct Set {
     id: PoolId,
-    merit: Merit,
+    merit: ShortMerit,
+    next_hop: NextHopTag,
     /// Its paths are only kept, in case the ROAs change.
     pub(super) is_dormant: bool,
 }
 
 /// What is kept with a set's bytes.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct About {
     /// None if the set is as it was received.
     ties: Option<Ties>,
     age: Age,
     /// The set that import made it from, if ROAs can change that. Each of its users holds that one too.
     received: Option<PoolId>,
+    /// Only if its paths hold a part of it.
+    merit: Option<Box<Merit>>,
 }
+
+// Each is then one cache line.
+const _: () = assert!(Pool::<About>::ITEM_BYTES == 64);
 
 /// When a set's paths were announced. A family's End-of-RIB or EoRR ends those of earlier epochs.
 #[derive(Clone, Copy, PartialEq)]
-#[repr(Rust, packed(4))]
+#[repr(Rust, packed)]
 pub(super) struct Age {
     pub(super) family: Family,
     pub(super) epoch: RefreshEpoch,
@@ -89,6 +84,17 @@ struct Known {
     shards: ByFamily<[u64; SHARDS / 64]>,
 }
 
+impl Known {
+    /// Whether some of its paths may have ended.
+    #[inline]
+    fn is_ending_paths(&self) -> bool {
+        match self.ended {
+            true => self.paths > 0,
+            false => self.has_dead,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Store {
     sources: Vec<Known>,
@@ -100,6 +106,10 @@ pub(super) struct Store {
     sets: Pool<About>,
     /// What the sets of each peer take. A set names its peer, so no two peers share one.
     charges: HashMap<IpAddr, Weight, SecretHash>,
+    /// How many sources are [`Known::is_ending_paths`].
+    ending_sources: usize,
+    /// How many sources have ever been added.
+    added_sources: u64,
     /// How many paths there are, with those of sources that have ended.
     pub(super) all_paths: usize,
     /// How many paths changes have had to search, since that was last charged.
@@ -129,11 +139,9 @@ impl Store {
         if self.by_session.contains_key(&source.session) {
             return;
         }
-        let id = self
-            .free
-            .pop()
-            .unwrap_or(SourceId(self.sources.len() as u32));
+        let id = self.free.pop().unwrap_or(SourceId::at(self.sources.len()));
         self.by_session.insert(source.session, id);
+        self.added_sources += 1;
         let is_kept = |it: &Known| {
             it.gone_in > PolicyVersion::default()
                 && it.paths > 0
@@ -156,7 +164,7 @@ impl Store {
             key_bytes: 0,
             shards: Default::default(),
         };
-        match self.sources.get_mut(id.0 as usize) {
+        match self.sources.get_mut(id.index()) {
             Some(vacant) => *vacant = known,
             None => self.sources.push(known),
         }
@@ -167,8 +175,10 @@ impl Store {
         let Some(id) = self.by_session.remove(&session) else {
             return Default::default();
         };
-        let known = &mut self.sources[id.0 as usize];
+        let known = &mut self.sources[id.index()];
+        self.ending_sources -= usize::from(known.is_ending_paths());
         known.ended = true;
+        self.ending_sources += usize::from(known.is_ending_paths());
         if known.paths == 0 {
             self.free.push(id);
             return Default::default();
@@ -178,22 +188,23 @@ impl Store {
 
     /// Ends a source's paths that are older than `age`, and returns the shards that may hold some.
     pub(super) fn end_stale(&mut self, id: SourceId, age: Age) -> Vec<ShardId> {
-        let (known, at) = (&mut self.sources[id.0 as usize], age.family);
+        let (known, at) = (&mut self.sources[id.index()], age.family);
         if known.dead_below[at] >= { age.epoch } {
             return Vec::new();
         }
+        self.ending_sources += usize::from(!known.has_dead);
         (known.dead_below[at], known.has_dead) = (age.epoch, true);
         shards_in(known.shards[at])
     }
 
     #[inline]
     pub(super) fn is_dead(&self, id: SourceId, age: Age) -> bool {
-        self.sources[id.0 as usize].dead_below[age.family] > { age.epoch }
+        self.sources[id.index()].dead_below[age.family] > { age.epoch }
     }
 
     /// Says of a session that is about to be ended that this holds only from `version` on.
     pub(super) fn keep_before(&mut self, id: SourceId, version: PolicyVersion) {
-        (self.sources[id.0 as usize].gone_in, self.has_kept) = (version, true);
+        (self.sources[id.index()].gone_in, self.has_kept) = (version, true);
     }
 
     /// The sessions that go on, and began before `version`. Intake has held the others' routes against that.
@@ -203,13 +214,13 @@ impl Store {
     }
 
     pub(super) fn is_left_out_by(&self, id: SourceId, version: PolicyVersion) -> bool {
-        self.sources[id.0 as usize].left_out_by.contains(&version)
+        self.sources[id.index()].left_out_by.contains(&version)
     }
 
     /// Whether a session has ended for the shards of `version`.
     #[inline]
     pub(super) fn is_gone(&self, id: SourceId, version: PolicyVersion) -> bool {
-        let known = &self.sources[id.0 as usize];
+        let known = &self.sources[id.index()];
         known.ended && known.gone_in <= version
     }
 
@@ -218,16 +229,16 @@ impl Store {
     }
 
     pub(super) fn source(&self, id: SourceId) -> &Source {
-        &self.sources[id.0 as usize].source
+        &self.sources[id.index()].source
     }
 
     fn since(&self, id: SourceId) -> PolicyVersion {
-        self.sources[id.0 as usize].since
+        self.sources[id.index()].since
     }
 
     #[inline]
     pub(super) fn has_ended(&self, id: SourceId) -> bool {
-        self.sources[id.0 as usize].ended
+        self.sources[id.index()].ended
     }
 
     pub(super) fn hold_set(
@@ -240,10 +251,25 @@ impl Store {
             ties: Some(imported.ties),
             age,
             received: received.map(|it| it.id),
+            merit: None,
         };
+        let next_hop = NextHopTag::of(imported.next_hop);
+        self.hold_weighed(imported.decision, about, (imported.merit, next_hop))
+    }
+
+    #[inline]
+    fn hold_weighed(
+        &mut self,
+        decision: Decision<'_>,
+        mut about: About,
+        (whole, next_hop): (Merit, NextHopTag),
+    ) -> Set {
+        let merit = whole.short();
+        about.merit = merit.is_cut().then(|| Box::new(whole));
         Set {
-            id: self.intern(imported.decision, about),
-            merit: imported.merit,
+            id: self.intern(decision, about),
+            merit,
+            next_hop,
             is_dormant: false,
         }
     }
@@ -254,10 +280,12 @@ impl Store {
             ties: None,
             age,
             received: None,
+            merit: None,
         };
         Set {
             id: self.intern(received, about),
-            merit: Merit::NONE,
+            merit: Merit::NONE.short(),
+            next_hop: NextHopTag::default(),
             is_dormant: true,
         }
     }
@@ -301,6 +329,7 @@ impl Store {
         self.share_set(&Set {
             id: path.set,
             merit: path.merit,
+            next_hop: path.next_hop,
             is_dormant: true,
         })
     }
@@ -313,20 +342,17 @@ impl Store {
         roas_and_costs: &RoasAndCosts,
         buffers: &mut Buffers,
     ) -> Set {
-        let (mut about, next_hop) = (*self.sets.extra(path.set), self.next_hop(path));
+        let (mut about, next_hop) = (self.sets.extra(path.set).clone(), self.next_hop(path));
         let (Some(ties), family) = (&mut about.ties, about.age.family) else {
             return self.set_of(path);
         };
         let reach = roas_and_costs.for_family(family).reach(next_hop);
         ties.igp_cost = reach.cost(&config.locations[0], next_hop);
-        let merit = buffers.merit_at((self.path(path).attrs, path.merit), ties.igp_cost);
+        let merit = buffers.merit_at((self.path(path).attrs, self.merit(path)), ties.igp_cost);
         let bytes = self.sets.bytes(path.set).to_vec();
         let decision = Decision::from_bytes(&bytes).expect("the pool holds only decisions");
-        Set {
-            id: self.intern(decision, about),
-            merit: merit.if_unreachable(reach.is_unreachable(config, family, next_hop)),
-            is_dormant: false,
-        }
+        let merit = merit.if_unreachable(reach.is_unreachable(config, family, next_hop));
+        self.hold_weighed(decision, about, (merit, path.next_hop))
     }
 
     pub(super) fn share_set(&mut self, set: &Set) -> Set {
@@ -407,7 +433,7 @@ impl Store {
         set: &Set,
         shard: ShardId,
     ) -> Candidate<F::Payload> {
-        let known = &mut self.sources[source.0 as usize];
+        let known = &mut self.sources[source.index()];
         known.paths += 1;
         self.all_paths += 1;
         known.key_bytes += F::heap_bytes(&route.key) + extra_bytes::<F>();
@@ -419,18 +445,19 @@ impl Store {
             payload: route.payload,
             set: set.id,
             merit: set.merit,
+            next_hop: set.next_hop,
         }
     }
 
     #[inline]
     pub(super) fn note_announced(&mut self, source: SourceId) {
-        self.sources[source.0 as usize].announced += 1;
+        self.sources[source.index()].announced += 1;
     }
 
     #[inline]
     pub(super) fn drop_path<P: Payload>(&mut self, path: Candidate<P>) {
         self.release(path.set);
-        let known = &mut self.sources[path.source.0 as usize];
+        let known = &mut self.sources[path.source.index()];
         // A path does not know its key, so it is taken for one of average length.
         if known.key_bytes > 0 {
             known.key_bytes -= known.key_bytes / known.paths;
@@ -438,6 +465,7 @@ impl Store {
         known.paths -= 1;
         self.all_paths -= 1;
         if known.ended && known.paths == 0 {
+            self.ending_sources -= 1;
             self.free.push(path.source);
         }
     }
@@ -446,7 +474,7 @@ impl Store {
     /// or it is quarantined.
     #[inline]
     pub(super) fn is_void<P: Payload>(&self, path: &Candidate<P>) -> bool {
-        let known = &self.sources[path.source.0 as usize];
+        let known = &self.sources[path.source.index()];
         let (peer, has_dead) = (known.source.address, known.has_dead);
         has_dead && self.is_dead(path.source, self.age(path))
             || !self.suspects.is_empty() && self.suspects.holds_route(peer, self.path(path).attrs)
@@ -458,14 +486,26 @@ impl Store {
         self.is_gone(path.source, version) || self.is_void(path)
     }
 
+    /// Those of `paths` that no longer count.
+    #[inline]
+    pub(super) fn over<'p, P: Payload>(
+        &self,
+        paths: &'p [Candidate<P>],
+        version: PolicyVersion,
+    ) -> impl Iterator<Item = &'p Candidate<P>> {
+        let may_have_some = self.ending_sources > 0 || !self.suspects.is_empty();
+        let doubtful = if may_have_some { paths } else { &[] };
+        doubtful.iter().filter(move |it| self.is_over(it, version))
+    }
+
     /// Drops the paths that are void or whose sources have ended.
     #[inline]
     pub(super) fn drop_ended<P: Payload>(
         &mut self,
-        paths: &mut Vec<Candidate<P>>,
+        (paths, tally): (&mut Paths<P>, &mut Tally),
         version: PolicyVersion,
     ) {
-        paths.retain(|&path| {
+        paths.retain(tally, |&path| {
             let ended = self.is_over(&path, version);
             if ended {
                 self.drop_path(path);
@@ -484,14 +524,37 @@ impl Store {
         }
     }
 
+    #[inline]
     pub(super) fn path<P: Payload>(&self, path: &Candidate<P>) -> Path<'_> {
         self.choice(path).decision.best().expect("import wrote it")
     }
 
+    #[inline]
+    pub(super) fn merit<P>(&self, path: &Candidate<P>) -> Merit {
+        let kept = || self.sets.extra(path.set).merit.as_deref().copied();
+        (path.merit.whole().or_else(kept)).expect("the set keeps what its paths lack")
+    }
+
+    /// Orders two paths by their merit.
+    #[inline]
+    pub(super) fn compare<P>(&self, one: &Candidate<P>, other: &Candidate<P>) -> Ordering {
+        match one.merit.cmp(&other.merit) {
+            Ordering::Equal if one.merit.is_cut() => self.merit(one).cmp(&self.merit(other)),
+            order => order,
+        }
+    }
+
+    /// While this stays the same, each id of a set or a source means what it did.
+    #[inline]
+    pub(super) fn additions(&self) -> u64 {
+        self.sets.additions() + self.added_sources
+    }
+
+    #[inline]
     pub(super) fn contender<P: Payload>(&self, offset: usize, path: &Candidate<P>) -> Contender {
         let source = self.source(path.source);
         Contender {
-            merit: path.merit,
+            merit: self.merit(path),
             ties: (self.sets.extra(path.set).ties).expect("a dormant path is not weighed"),
             peer: source.address,
             session: source.session,
@@ -500,6 +563,7 @@ impl Store {
         }
     }
 
+    #[inline]
     pub(super) fn next_hop<P: Payload>(&self, path: &Candidate<P>) -> std::net::IpAddr {
         let attrs = bgp::AttrView::new(self.path(path).attrs);
         attrs.expect("import has read them").next_hop()
@@ -508,22 +572,16 @@ impl Store {
     /// The decision for a route with these paths.
     #[inline]
     pub(super) fn choose<P: Payload>(&mut self, paths: &[Candidate<P>]) -> Option<Choice<'_, P>> {
-        let merit = paths.iter().map(|path| path.merit).min()?;
-        let leaders = || {
-            paths
-                .iter()
-                .enumerate()
-                .filter(|(_, path)| path.merit == merit)
-        };
-        let (mut winner, _) = leaders().next()?;
-        if leaders().nth(1).is_some() {
+        let (leaders, mut winner) = (leaders(paths, 1), 0);
+        if leaders.len() > 1 {
             let mut contenders = std::mem::take(&mut self.contenders);
-            contenders.extend(leaders().map(|(offset, path)| self.contender(offset, path)));
+            let each = leaders.iter().enumerate();
+            contenders.extend(each.map(|(offset, path)| self.contender(offset, path)));
             best::eliminate(&mut contenders, |_, _| {});
             winner = contenders.pop()?.offset;
             self.contenders = contenders;
         }
-        Some(self.choice(&paths[winner]))
+        Some(self.choice(paths.get(winner)?))
     }
 
     /// The paths of the sources that have not ended.

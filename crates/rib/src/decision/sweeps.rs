@@ -4,8 +4,6 @@
 //! changes. If those routes were all queued at once, every other change would wait behind them, here
 //! and at export. So the caller says how many may go, and the next shard is reviewed when they have.
 
-use std::num::NonZeroU64;
-
 use super::{Shards, dirty_queue::DirtyQueue};
 use crate::{family::TableFormat, tables::each_table};
 
@@ -14,7 +12,7 @@ use crate::{family::TableFormat, tables::each_table};
 pub(super) struct Review<F: TableFormat> {
     pub(super) left: Vec<F::Key>,
     /// Each with the hash of its new decision, and in the end in falling order. They count as queued.
-    pub(super) differing: Vec<(NonZeroU64, F::Key)>,
+    pub(super) differing: Vec<(u64, F::Key)>,
     /// All are compared with what was last proposed, not only those that lose a path.
     pub(super) thorough: bool,
     /// Decisions are rankings, which take too long to make twice. Whatever may differ goes on the

@@ -7,11 +7,13 @@ use ids::ShardId;
 use super::{
     dirty_queue::DirtyQueue,
     import_rules::RulesByVersion,
+    paths::Retired,
     postponed::Rounds,
+    prefetch::ROUTES_AHEAD,
     ranker::Ranker,
     reconsider::Basis,
     shard::{Deciding, Shard},
-    store::{Candidate, Store},
+    store::Store,
     sweeps::{Review, Sweeps},
 };
 use crate::{
@@ -31,8 +33,7 @@ pub(super) struct PathTable<F: TableFormat> {
     to_restate: Vec<ShardId>,
     /// Shards that are preparing a report.
     reporting: Vec<ShardId>,
-    /// The paths of shards that have been released.
-    retired: Vec<Vec<Candidate<F::Payload>>>,
+    retired: Retired<F::Payload>,
 }
 
 /// What may go into one batch.
@@ -73,7 +74,7 @@ impl<F: TableFormat> Default for PathTable<F> {
             review: None,
             to_restate: Vec::new(),
             reporting: Vec::new(),
-            retired: Vec::new(),
+            retired: Retired::default(),
         }
     }
 }
@@ -263,7 +264,7 @@ impl<F: TableFormat> PathTable<F> {
             && let Some(paths) = self.retired.pop()
         {
             dropped += 1 + paths.len();
-            paths.into_iter().for_each(|path| store.drop_path(path));
+            paths.iter().for_each(|&path| store.drop_path(path));
         }
         if self.review.is_none()
             && (self.to_review.front()).is_some_and(|&it| !self.has_loaded_all(it))
@@ -299,13 +300,17 @@ impl<F: TableFormat> PathTable<F> {
     ) -> Room {
         // Neither announcements nor withdrawals can starve the others.
         let for_announcements = self.dirty_queue.changed.len().min(room.routes.div_ceil(2));
-        let for_paths = room.paths / 2;
+        let (for_paths, mut proven) = (room.paths / 2, 0);
         while room.routes > for_announcements
             && room.paths > for_paths
             && !guard::has_hung()
             && batch.size() < room.bytes / 2
             && let Some((barrier, key)) = self.dirty_queue.pop_waited()
         {
+            if proven % ROUTES_AHEAD == 0 {
+                self.prefetch_turns(self.dirty_queue.waited(), store);
+            }
+            proven += 1;
             let prove =
                 |held: &mut Shard<F>, to: Deciding<'_, F>| held.prove(&key, barrier, to).max(1);
             self.give_turn(&key, &mut room, (store, rules, batch), prove);
@@ -314,6 +319,9 @@ impl<F: TableFormat> PathTable<F> {
         while room.has_more_for(batch)
             && let Some(key) = self.pop_changed()
         {
+            if turns % ROUTES_AHEAD as u64 == 0 {
+                self.prefetch_turns(self.dirty_queue.changed.iter(), store);
+            }
             turns += 1;
             self.give_turn(&key, &mut room, (store, rules, batch), |held, to| {
                 held.decide(&key, to)
@@ -426,6 +434,7 @@ impl<F: TableFormat> PathTable<F> {
             .flatten()
             .map(Shard::trim)
             .sum::<usize>()
+            + self.retired.bytes()
             + self.dirty_queue.trim()
             + self.rounds.round.bytes()
     }

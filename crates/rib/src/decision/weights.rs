@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use super::{Shards, store::Candidate};
+use super::{Shards, paths::Candidate};
 use crate::{SessionId, ShardId, Weight, tables::each_table};
 
 /// What a path is charged besides its attributes. A route's only path takes more, and its
@@ -15,9 +15,7 @@ impl Shards {
         let tables: usize = each_table!(&mut self.tables, table => table.trim())
             .iter()
             .sum();
-        // Payloads are not counted here, but their peers are charged for them.
-        let bytes = tables + self.store.all_paths * size_of::<Candidate<()>>();
-        self.store.sets().weight() + Weight::ordinary(bytes)
+        self.store.sets().weight() + Weight::ordinary(tables)
     }
 
     /// The part of that which releasing a shard is sure to free. Other shards may share its attribute sets.
@@ -25,9 +23,7 @@ impl Shards {
         if !self.holds(shard) {
             return 0;
         }
-        let sizes = each_table!(&mut self.tables, table => table.shards[shard.index()].as_mut().map_or(0, |it| {
-            it.trim() + it.path_count * size_of::<Candidate<()>>()
-        }));
+        let sizes = each_table!(&mut self.tables, table => table.shards[shard.index()].as_mut().map_or(0, |it| it.trim()));
         sizes.iter().sum()
     }
 

@@ -18,11 +18,7 @@ impl<F: TableFormat> Shard<F> {
             return 0;
         };
         let compared = entry.paths.len();
-        let live = (
-            &mut *to.store,
-            (self.version, self.depth),
-            &mut self.path_count,
-        );
+        let live = (&mut *to.store, (self.version, self.depth), &mut self.tally);
         entry.drop_dead(key, live, &mut self.confirmations, to.dirty_queue);
         let is_quiet = !(entry.is_lacking || self.confirmations.is_blind)
             && entry.stamp.is_quiet(to.dirty_queue);
@@ -59,11 +55,7 @@ impl<F: TableFormat> Shard<F> {
         };
         let (compared, live) = (
             entry.paths.len(),
-            (
-                &mut *to.store,
-                (self.version, self.depth),
-                &mut self.path_count,
-            ),
+            (&mut *to.store, (self.version, self.depth), &mut self.tally),
         );
         if entry.drop_dead(key, live, &mut self.confirmations, to.dirty_queue) {
             entry.queue(key, to.dirty_queue);

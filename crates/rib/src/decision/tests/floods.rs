@@ -81,7 +81,7 @@ fn the_peers_with_most_paths_to_a_crowded_route_are_named_and_its_changes_cost_m
         .shards
         .apply_some(session, &routes.take(), |_| true, &mut budget_bytes))
     .unwrap();
-    assert!(usize::MAX - budget_bytes >= 2000);
+    assert!(usize::MAX - budget_bytes >= 250);
 }
 
 #[test]
