@@ -54,6 +54,13 @@ impl<F: TableFormat> Unproven<F> {
     }
 
     #[inline]
+    pub(super) fn prefetch_end(&self) {
+        if let Some(last) = self.announced.back() {
+            crate::warm::prefetch_end(std::slice::from_ref(last));
+        }
+    }
+
+    #[inline]
     pub(super) fn set_provisional(&mut self, key: &F::Key, is_provisional: bool) {
         if is_provisional {
             self.provisional.insert(key, ());

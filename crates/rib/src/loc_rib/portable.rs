@@ -174,10 +174,15 @@ impl<F: TableFormat> Table<F> {
     /// Stores the value of each route, in order. The caller holds them.
     pub(super) fn store_all(&mut self, routes: &Routes<'_, F>) -> Vec<Value<F::Payload>> {
         let store = &self.values.decisions;
-        super::store::warm(routes.decisions.iter().map(|it| match *it {
-            Listed::Whole(decision) => store.touch_offset_of(decision),
-            Listed::Stored(id) => store.touch_counts(id),
-        }));
+        for run in routes.decisions.chunks(super::store::WARM_RUN) {
+            store.prefetch_for(run.iter().filter_map(|it| match *it {
+                Listed::Whole(decision) => Some(decision),
+                Listed::Stored(id) => {
+                    store.prefetch_counts(id);
+                    None
+                }
+            }));
+        }
         let ids = Vec::from_iter(routes.decisions.iter().map(|it| match *it {
             Listed::Whole(decision) => self.intern(decision),
             Listed::Stored(id) => {

@@ -10,7 +10,12 @@ use std::hash::BuildHasher;
 use ids::LogIndex;
 
 use crate::{
-    Decision, family::TableFormat, position::Bucket, secret::SecretHash, target_filter::targets_of,
+    Decision,
+    family::TableFormat,
+    position::Bucket,
+    secret::SecretHash,
+    target_filter::targets_of,
+    warm::{WARM_RUN, prefetch},
 };
 
 const ROUTES_PER_CELL: usize = 4;
@@ -34,6 +39,8 @@ struct Cell {
 pub(super) struct Replacements {
     /// None, or a power of two.
     cells: Vec<Cell>,
+    /// The latest arrivals, whose cells are on their way into the cache.
+    arrived: Vec<(Placed, LogIndex)>,
     /// A batch may list a withdrawal before its replacement, so these are looked up at its end.
     withdrawn: Vec<Placed>,
     last: LogIndex,
@@ -56,16 +63,26 @@ impl Replacements {
     ) {
         let placed = || (SecretHash.hash_one(F::without_rd(key)), bucket);
         match (old, new) {
-            (_, None) => self.withdrawn.push(placed()),
+            (_, None) => {
+                let placed = placed();
+                prefetch(self.cell(placed.0));
+                self.withdrawn.push(placed);
+            }
             (Some(old), Some(new)) if all_targets(old).eq(all_targets(new)) => {}
             _ => {
                 self.grow_for(routes);
-                self.note_arrival(placed(), index);
+                let placed = placed();
+                prefetch(self.cell(placed.0));
+                self.arrived.push((placed, index));
+                if self.arrived.len() == WARM_RUN {
+                    self.note_arrivals();
+                }
             }
         }
     }
 
     pub(super) fn end_batch(&mut self) {
+        self.note_arrivals();
         for (hash, Bucket(bucket)) in std::mem::take(&mut self.withdrawn) {
             let cell = self.cell(hash);
             let (last_hash, last_bucket) = cell.last_route;
@@ -89,12 +106,16 @@ impl Replacements {
         size_of_val(&*self.cells)
     }
 
-    fn note_arrival(&mut self, (hash, Bucket(bucket)): Placed, index: LogIndex) {
-        let (cell, route) = (self.cell(hash), (high_half(hash), bucket));
-        if cell.last_route != route {
-            cell.earlier_arrival = cell.last_arrival;
+    fn note_arrivals(&mut self) {
+        let mut arrived = std::mem::take(&mut self.arrived);
+        for ((hash, Bucket(bucket)), index) in arrived.drain(..) {
+            let (cell, route) = (self.cell(hash), (high_half(hash), bucket));
+            if cell.last_route != route {
+                cell.earlier_arrival = cell.last_arrival;
+            }
+            (cell.last_route, cell.last_arrival) = (route, index);
         }
-        (cell.last_route, cell.last_arrival) = (route, index);
+        self.arrived = arrived;
     }
 
     fn cell(&mut self, hash: u64) -> &mut Cell {

@@ -7,14 +7,24 @@
 use std::{net::IpAddr, num::NonZeroU32};
 
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 
 use super::accounts::{Account, AccountId, Accounts, ENTRY_BYTES};
 use super::told::{Name, name_of};
 pub(super) use crate::warm::{WARM_RUN, warm};
-use crate::{Decision, Weight, family::spread, limits::SPARE_VACANCIES, weight::is_oversized};
+use crate::{
+    Decision, Weight,
+    family::spread,
+    limits::SPARE_VACANCIES,
+    warm::{likely_values, prefetch, prefetch_slice},
+    weight::is_oversized,
+};
 
 /// The index is cut into parts, so that growing it never takes long.
 const PARTS: usize = 256;
+
+/// The offset that will be filled after so many others is prefetched.
+const VACANCIES_AHEAD: usize = 4;
 
 /// Names a decision for as long as something holds it, unless the store is packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -83,10 +93,11 @@ impl Stored {
     }
 
     /// Its paths, sorted.
-    fn paths(&self) -> Vec<(IpAddr, &[u8])> {
-        let paths = Decision::from_bytes(&self.bytes).into_iter();
-        let paths = paths.flat_map(|it| it.best().into_iter().chain(it.ranked_paths()));
-        let mut paths = Vec::from_iter(paths.map(|it| (it.source, it.attrs)));
+    fn paths(&self) -> SmallVec<[(IpAddr, &[u8]); 8]> {
+        let mut paths = SmallVec::new();
+        if let Ok(decision) = Decision::from_bytes(&self.bytes) {
+            (decision.paths()).for_each(|it| paths.push((it.source, it.attrs)));
+        }
         paths.sort_unstable();
         paths.dedup();
         paths
@@ -153,7 +164,9 @@ fn note_joint_effects(
     let [old, new] = both.map(|it| it.map(Stored::paths).unwrap_or_default());
     let [(gone, has_left), (come, has_entered)] =
         [(&old, &new), (&new, &old)].map(|(these, those)| {
-            let own = Vec::from_iter(these.iter().filter(|it| those.binary_search(it).is_err()));
+            let own = SmallVec::<[_; 8]>::from_iter(
+                these.iter().filter(|it| those.binary_search(it).is_err()),
+            );
             let is_absent = |peer| those.binary_search_by_key(&peer, |it| it.0).is_err();
             let has_own_peer = own.iter().any(|it| is_absent(it.0));
             (own, has_own_peer)
@@ -255,18 +268,32 @@ impl Store {
         }
     }
 
-    /// Reads the memory that [`Store::leave`] and [`Store::release`] will.
+    /// Prefetches what [`Store::leave`] and [`Store::release`] will read.
     #[inline]
-    pub(super) fn touch_counts(&self, id: DecisionId) -> u8 {
-        self.stored[id.index()].holders as u8
+    pub(super) fn prefetch_counts(&self, id: DecisionId) {
+        prefetch(&self.stored[id.index()]);
     }
 
-    /// Reads the memory that [`Store::intern`] most likely will.
+    /// Prefetches what [`Store::leave`] will read of a decision that loses its last entry.
     #[inline]
-    pub(super) fn touch_offset_of(&self, decision: Decision<'_>) -> u8 {
-        let (part, tag) = part_and_tag(decision.hash());
-        let likely = self.index[part].iter_hash(spread(tag.into())).next();
-        likely.map_or(0, |&id| self.touch(id))
+    pub(super) fn prefetch_joint(&self, id: DecisionId) {
+        let stored = &self.stored[id.index()];
+        if stored.is_joint() {
+            prefetch_slice(&stored.bytes);
+            self.makers.get(id.index()).inspect(|it| prefetch(*it));
+        }
+    }
+
+    /// Prefetches what [`Store::intern`] will most likely read, for [`WARM_RUN`] decisions at most.
+    #[inline]
+    pub(super) fn prefetch_for<'d>(&self, decisions: impl Iterator<Item = Decision<'d>>) {
+        let likely = likely_values(decisions.map(|decision| {
+            let (part, tag) = part_and_tag(decision.hash());
+            (&self.index[part], spread(tag.into()))
+        }));
+        let stored = || likely.iter().flatten().map(|id| &self.stored[id.index()]);
+        stored().for_each(prefetch);
+        stored().for_each(|it| prefetch_slice(&it.bytes));
     }
 
     pub(super) fn len(&self) -> usize {
@@ -292,6 +319,9 @@ impl Store {
             stored.push(Stored::default());
             DecisionId::at(stored.len() - 1)
         });
+        if let Some(next) = self.vacant.iter().nth_back(VACANCIES_AHEAD) {
+            prefetch(&stored[next.index()]);
+        }
         let oversized = oversized_source(decision);
         let best = decision.best().map(|path| path.source);
         let is_joint = decision.ranked_paths().any(|it| Some(it.source) != best);
@@ -418,9 +448,9 @@ impl Store {
         stored.bytes = Box::default();
     }
 
-    /// Ends some holds. Each loop reads ahead for the next.
+    /// Ends some holds, [`WARM_RUN`] at most. Each loop reads ahead for the next.
     pub(super) fn release(&mut self, ids: impl Iterator<Item = DecisionId> + Clone) {
-        warm(ids.clone().map(|id| self.touch_counts(id)));
+        ids.clone().for_each(|id| self.prefetch_counts(id));
         let is_last = |id: &DecisionId| {
             let holders = &mut self.stored[id.index()].holders;
             *holders -= 1;
@@ -428,12 +458,18 @@ impl Store {
         };
         let first = self.vacant.len();
         self.vacant.extend(ids.filter(is_last));
-        warm(self.vacant[first..].iter().map(|&id| {
-            let stored = &self.stored[id.index()];
-            let likely = self.index[part_of(stored.tag)]
-                .iter_hash(stored.hash())
-                .next();
-            stored.bytes.first().unwrap_or(&0) ^ likely.map_or(0, |id| id.index() as u8)
+        let freed = self.vacant[first..]
+            .iter()
+            .map(|id| &self.stored[id.index()]);
+        likely_values(freed.map(|stored| {
+            prefetch_slice(
+                &stored.bytes[..if stored.is_joint() {
+                    stored.bytes.len()
+                } else {
+                    1
+                }],
+            );
+            (&self.index[part_of(stored.tag)], stored.hash())
         }));
         for at in first..self.vacant.len() {
             self.free(self.vacant[at]);
