@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Sessions go from a cluster with IP addresses to one whose nodes have names, outlive a node that moves, and go back.
 
-OLD_BIN names another release for the first cluster. Its number names no bug.
+OLD_BIN names another release for the first cluster. With `hand_over routed` the nodes are in racks. Its number names no bug.
 """
 
 import os
@@ -10,7 +10,7 @@ import re
 import two_clusters
 import wiring
 from common import STRATUS, wait_for
-from two_clusters import CLIENTS, PEERS, Pair, failed, varied_load
+from two_clusters import CLIENTS, LAYOUT, PEERS, Pair, failed, varied_load
 
 RECORDS = "".join(f"10.1.0.2{n} m{n}.example\n" for n in range(3))
 
@@ -35,7 +35,7 @@ class Side(two_clusters.Side):
 def check(net):
     net.sh(None, f"mount --bind {net.write('hosts', RECORDS)} /etc/hosts; mount --bind {net.write('nss', 'hosts: files')} /etc/nsswitch.conf")
     two_clusters.Side = Side
-    pair = Pair(net, "apart", CLIENTS, PEERS)
+    pair = Pair(net, LAYOUT, CLIENTS, PEERS)
     pair.start()
     load = varied_load(net)
     # Connecting the peers has reset one connection on purpose.
@@ -45,7 +45,7 @@ def check(net):
     named = pair.old
 
     named.kill(1)
-    net.sh("m1", "ip address flush dev eth0; ip address add 10.1.0.31/24 dev eth0")
+    net.sh("m1", "ip address flush dev eth0; ip address add 10.1.0.31/24 dev eth0; sysctl net.ipv4.ip_nonlocal_bind=1")
     named.start(1)
     is_explained = wait_for(lambda: net.log("m1.example resolves to 10.1.0.21, which this machine does not have"), 20)
     net.write("hosts", RECORDS.replace("10.1.0.21", "10.1.0.31"))

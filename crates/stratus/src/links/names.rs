@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{anyhow, bail};
 use config::NodeAddress;
+use socket2::{Domain, Socket, Type};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -75,8 +76,15 @@ fn unresolved(name: &str, cause: &dyn std::fmt::Display) -> anyhow::Error {
     anyhow!("the name {name} does not resolve ({cause})")
 }
 
+/// Whether the kernel's route to `ip` has that as its source. Binding would prove nothing under `ip_nonlocal_bind`.
 fn is_local(ip: IpAddr) -> bool {
-    UdpSocket::bind((ip, 0)).is_ok()
+    let to = SocketAddr::new(ip, 1);
+    let source = || {
+        let socket = Socket::new(Domain::for_address(to), Type::DGRAM, None)?;
+        socket.connect(&to.into())?;
+        UdpSocket::from(socket).local_addr()
+    };
+    ip.is_loopback() || source().is_ok_and(|source| source.ip() == ip)
 }
 
 impl Names {
@@ -273,7 +281,8 @@ mod tests {
     async fn a_node_waits_for_its_own_name_and_later_starts_without_dns() {
         let folder = tempfile::tempdir().unwrap();
         let listed = Addresses::from("n0.localhost:1".parse::<NodeAddress>().unwrap());
-        let answers = std::sync::Mutex::new(vec![["192.0.2.1", "127.0.0.7"], ["192.0.2.1"; 2]]);
+        let answers =
+            std::sync::Mutex::new(vec![["203.0.113.77", "127.0.0.7"], ["203.0.113.77"; 2]]);
         let late = move |_: &str| {
             let answer = answers.lock().unwrap().pop().unwrap();
             Ok(answer.map(|ip| ip.parse().unwrap()).to_vec())
@@ -294,7 +303,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_wrong_name_is_refused_with_its_cause() {
-        for (ip, cause) in [("127.0.1.1", "/etc/hosts"), ("192.0.2.1", "does not have")] {
+        for (ip, cause) in [
+            ("127.0.1.1", "/etc/hosts"),
+            ("203.0.113.77", "does not have"),
+        ] {
             let refusal = choose_own("n0.example", &[ip.parse().unwrap()]).unwrap_err();
             assert!(refusal.to_string().contains(cause), "{refusal}");
         }
@@ -308,7 +320,7 @@ mod tests {
             ("six:1", "IP version"),
             ("x:1", "x does not resolve (unknown)"),
         ] {
-            let (address, own) = (address.parse().unwrap(), "192.0.2.1:1".parse().unwrap());
+            let (address, own) = (address.parse().unwrap(), "203.0.113.77:1".parse().unwrap());
             let refusal = names.candidates(&address, own, LOOKUP_INTERVAL).await;
             assert!(refusal.unwrap_err().to_string().contains(cause));
         }
