@@ -38,8 +38,10 @@ We first wrote that one surviving volume is enough. The check showed the nodes w
 
 `make image` builds the Dockerfile with buildah 1.28, on bases made with debootstrap and the machine's Rust, without LTO. It then runs the guide's own commands against
 Kubernetes 1.34's API server, scheduler and controllers. A stand-in plays the kubelets, and dnsmasq serves the real EndpointSlices. Two BIRDs peer with TCP-MD5, one from a pod's own host.
-`testing/image/check.py` lists the faults. Cilium 1.18.2's and MetalLB 0.16.2's definitions accepted the examples, once, by hand.
+`testing/image/check.py` lists the faults. It passed three runs of three, each 3.5 minutes after the build. `named_nodes_hand_over.py` moves sessions from 4833e38c to named nodes and back.
+Cilium 1.18.2's and MetalLB 0.16.2's definitions accepted the examples, once, by hand.
 
 **Not run.** Debian's crun 1.8.1 refuses a machine whose control groups are in hybrid mode, so no container runtime ran the image: buildah used its chroot isolation, and the stand-in uses
 `unshare`, `chroot` and `setpriv`. Calico's definitions were not to be had, so its example is unchecked. No real kubelet, volume driver, seccomp profile or memory limit was in play.
+A SIGTERM in the few milliseconds before the script or the program has its handler is lost, as for any container's first process; the pod then serves until it gets another.
 A pod cannot raise its heartbeat thread's priority, as the systemd unit lets a node do; what that costs on a busy host is not measured.
