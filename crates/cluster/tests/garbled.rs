@@ -36,6 +36,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             entropy: u128::from(seed).to_le_bytes(),
             cluster: ClusterId(1),
             doubts_id: false,
+            first_slots: |_| Default::default(),
             is_standalone: false,
             disk: Some(DiskFile::create(ClusterId(1), settings.clone()).to_bytes()),
             settings,

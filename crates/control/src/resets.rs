@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use cluster::{SLOTS, SlotId, slot_of};
+use cluster::{SLOTS, SlotId, SlotTable};
 use config::{Config, Diff, Reset};
 use ipnet::IpNet;
 use node::observe::{PeerInfo, Received, Stats};
@@ -80,9 +80,9 @@ impl Tally {
     }
 
     /// Takes one node's peers, and the slots of which those are all.
-    pub fn add(&mut self, mut peers: Vec<PeerInfo>, mut slots: Vec<SlotId>) {
+    pub fn add(&mut self, mut peers: Vec<PeerInfo>, mut slots: Vec<SlotId>, table: &SlotTable) {
         slots.retain(|&slot| self.slots.insert(slot));
-        peers.retain(|peer| slots.contains(&slot_of(peer.address)));
+        peers.retain(|peer| slots.contains(&table.slot_of(peer.address)));
         self.peers.extend(peers);
     }
 }
@@ -206,9 +206,10 @@ mod tests {
     fn a_session_counts_once_and_only_from_an_owner_that_knows_its_whole_slot() {
         let address = [192, 0, 2, 1].into();
         let (mut tally, peers) = (Tally::default(), || vec![PeerInfo::idle(address)]);
-        tally.add(peers(), Vec::new());
+        let table = SlotTable::default();
+        tally.add(peers(), Vec::new(), &table);
         assert!(tally.peers.is_empty() && tally.slots.is_empty());
-        (0..2).for_each(|_| tally.add(peers(), vec![slot_of(address)]));
+        (0..2).for_each(|_| tally.add(peers(), vec![table.slot_of(address)], &table));
         assert_eq!(tally.peers.len(), 1);
     }
 }

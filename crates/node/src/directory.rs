@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use cluster::{Content, Map, SLOTS, SlotId, slot_of};
+use cluster::{Content, Map, SLOTS, SlotId, SlotTable};
 use config::Config;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use tcp::{CookieKey, Segment, TagKey};
 
 use crate::clock::TICK;
 use crate::segments::{Refusal, Trust};
+use crate::view::View;
 
 /// One TCP connection. Our address follows from the family.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,11 +104,12 @@ pub(crate) struct Directory {
     pub(crate) all_connected: usize,
     pub(crate) allowance: Allowance,
     config: Arc<Config>,
+    slot_table: Arc<SlotTable>,
     pub(crate) has_changed: bool,
 }
 
 impl Directory {
-    pub(crate) fn new(config: Arc<Config>) -> Directory {
+    pub(crate) fn new(view: &View) -> Directory {
         Directory {
             listings: vec![Arc::default(); SLOTS],
             earlier_keys: BTreeMap::new(),
@@ -122,14 +124,16 @@ impl Directory {
                 holds_first_tables: false,
                 pauses_growth: false,
             },
-            config,
+            config: view.config.clone(),
+            slot_table: view.map.slot_table.clone(),
             has_changed: false,
         }
     }
 
-    pub(crate) fn configure(&mut self, config: &Arc<Config>) {
-        if !Arc::ptr_eq(&self.config, config) {
-            self.config = config.clone();
+    pub(crate) fn follow(&mut self, view: &View) {
+        self.slot_table = view.map.slot_table.clone();
+        if !Arc::ptr_eq(&self.config, &view.config) {
+            self.config = view.config.clone();
             self.connected.clear();
             self.all_connected = 0;
             for listing in self.listings.clone() {
@@ -178,12 +182,12 @@ impl Directory {
         if self.listing(peer).connections_of(peer) == 0 {
             self.count(peer, 1);
         }
-        let listing = &mut self.listings[usize::from(slot_of(peer).0)];
+        let listing = &mut self.listings[usize::from(self.slot_table.slot_of(peer).0)];
         Arc::make_mut(listing).flows.insert(flow, Trust::Full);
     }
 
     fn listing(&self, peer: IpAddr) -> &Listing {
-        &self.listings[usize::from(slot_of(peer).0)]
+        &self.listings[usize::from(self.slot_table.slot_of(peer).0)]
     }
 
     /// The addresses that have a connection.
@@ -216,8 +220,11 @@ impl Directory {
         let listing = self.listing(segment.src.ip());
         match listing.flows.get(&Flow::new(segment.dst, segment.src)) {
             Some(Trust::Near(position)) => position.fits(segment),
-            _ => (self.keys(slot_of(segment.src.ip())).iter().flatten())
-                .any(|key| key.expects(segment)),
+            _ => (self
+                .keys(self.slot_table.slot_of(segment.src.ip()))
+                .iter()
+                .flatten())
+            .any(|key| key.expects(segment)),
         }
     }
 
@@ -292,7 +299,7 @@ mod tests {
         let text = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
             group.all.role = 'client'
             peer = [{ address = '10.0.0.0/24', group = 'all' }]";
-        let mut directory = Directory::new(Config::parse(text).unwrap().into());
+        let mut directory = Directory::new(&View::lone(Config::parse(text).unwrap()));
         directory.allowance.capped_ranges = [("10.0.0.0/24".parse().unwrap(), 3)].into();
         for host in 1..=4 {
             let remote = SocketAddr::from(([10, 0, 0, host], 50_000));

@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
-use cluster::{SLOTS, SlotId, slot_of};
+use cluster::{SLOTS, SlotId};
 
 use crate::segments;
 
@@ -91,16 +91,13 @@ impl ReplayBuffer {
     /// late, so it is the sequence number that tells which of a peer's frames are its last.
     pub(crate) fn note(
         &mut self,
-        peer: IpAddr,
+        (slot, peer): (SlotId, IpAddr),
         sequence: u32,
         is_reset: bool,
         frame: &[u8],
         now: Instant,
     ) {
-        let (slot, kind) = (
-            &mut self.0[usize::from(slot_of(peer).0)],
-            usize::from(is_reset),
-        );
+        let (slot, kind) = (&mut self.0[usize::from(slot.0)], usize::from(is_reset));
         let new = Kept {
             peer,
             sequence,
@@ -162,9 +159,11 @@ mod tests {
 
     use super::*;
 
+    const SLOT: SlotId = SlotId(0);
+
     /// They are all in one slot.
-    fn peer(number: u8) -> IpAddr {
-        Ipv4Addr::from_bits(u32::from(number) * cluster::SLOT_MODULUS).into()
+    fn peer(number: u8) -> (SlotId, IpAddr) {
+        (SLOT, Ipv4Addr::from_bits(number.into()).into())
     }
 
     #[test]
@@ -176,7 +175,7 @@ mod tests {
             replay_buffer.note(peer(2), sequence, false, &[byte], now);
         }
         replay_buffer.note(peer(2), 9, false, &[9; LONGEST_FRAME_BYTES + 1], now);
-        let slot = slot_of(peer(1));
+        let slot = SLOT;
         assert_eq!(replay_buffer.take(slot, now).concat(), [0, 6, 5, 4]);
         assert!(replay_buffer.take(slot, now).is_empty());
     }
@@ -187,7 +186,7 @@ mod tests {
         let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
         replay_buffer.note(peer(1), 0, false, &[0], now);
         (1..9).for_each(|byte| replay_buffer.note(peer(2), byte.into(), false, &[byte; 6000], now));
-        let kept = replay_buffer.take(slot_of(peer(1)), now);
+        let kept = replay_buffer.take(SLOT, now);
         assert_eq!(Vec::from_iter(kept.iter().map(|it| it[0])), [0, 8]);
     }
 
@@ -198,7 +197,7 @@ mod tests {
         for (is_reset, byte) in [(true, 1), (false, 2), (true, 3)] {
             replay_buffer.note(peer(1), 7, is_reset, &[byte], now);
         }
-        assert_eq!(replay_buffer.take(slot_of(peer(1)), now).concat(), [2, 3]);
+        assert_eq!(replay_buffer.take(SLOT, now).concat(), [2, 3]);
     }
 
     /// Bug 309.
@@ -208,7 +207,7 @@ mod tests {
         for byte in 0..=20 {
             replay_buffer.note(peer(1), byte.into(), byte == 20, &[byte; 1500], now);
         }
-        let kept = replay_buffer.take(slot_of(peer(1)), now);
+        let kept = replay_buffer.take(SLOT, now);
         assert!(kept.iter().map(|it| it[0]).eq(0..=20));
     }
 
@@ -216,8 +215,8 @@ mod tests {
     fn a_bare_fin_is_kept_and_a_bare_ack_is_not() {
         let is_kept = |flags| {
             ReplayBuffer::keeps(&tcp::Segment {
-                src: (peer(1), 50_000).into(),
-                dst: (peer(2), 179).into(),
+                src: (peer(1).1, 50_000).into(),
+                dst: (peer(2).1, 179).into(),
                 seq: 1,
                 ack: 1,
                 flags,
@@ -233,7 +232,7 @@ mod tests {
     fn a_slot_keeps_few_frames_and_not_for_long() {
         let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
         (1..=20).for_each(|number| replay_buffer.note(peer(number), 0, false, &[number], now));
-        let slot = slot_of(peer(1));
+        let slot = SLOT;
         assert_eq!(
             replay_buffer.take(slot, now).concat(),
             Vec::from_iter(9..=20)

@@ -135,9 +135,21 @@ impl Handle {
         try_join_all(threads.map(|thread| self.on_worker(thread, action.clone()))).await
     }
 
-    /// The thread that has the sessions of `peer`.
-    pub(crate) fn thread_of(&self, peer: IpAddr) -> usize {
-        (self.threads).of_group(self.threads.group_of(cluster::slot_of(peer)))
+    /// Finds the group of sessions that serves a peer, by this node's present map.
+    pub(crate) async fn groups(&self) -> Result<impl Fn(IpAddr) -> usize, NoAnswer> {
+        let map = self.status().await?.map;
+        let table = map.map(|map| map.slot_table.clone()).unwrap_or_default();
+        Ok(move |peer| self.threads.group_of(table.slot_of(peer)))
+    }
+
+    /// Runs `action` on the thread that has the sessions of `peer`.
+    pub(crate) async fn on_thread_of<T: Send + 'static>(
+        &self,
+        peer: IpAddr,
+        action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
+    ) -> Result<T, NoAnswer> {
+        let thread = self.threads.of_group(self.groups().await?(peer));
+        self.on_worker(thread, action).await
     }
 
     /// This node's figures, and the slots whose sessions they count in full.

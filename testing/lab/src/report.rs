@@ -105,6 +105,9 @@ pub(crate) struct PhaseReport {
     /// The sessions that had another owner after a node was added or removed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) sessions_moved_percent: Option<f64>,
+    /// The most export policies that one node's clients had at the end, if the scenario bounds that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) policies_per_node: Option<usize>,
     /// How often a node that stayed in service lost its ingress addresses.
     pub(crate) ingress_failovers: usize,
     pub(crate) sessions_lost: usize,

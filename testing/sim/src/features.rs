@@ -43,13 +43,15 @@ pub enum Feature {
     Bfd,
     /// Under the least memory budget, a peer leaks while clients are stalled.
     Budget,
+    /// Clients are placed by their many update groups, and are added, regrouped and removed beside faults.
+    Classes,
 }
 
 impl Feature {
     /// No lower seed has it.
     pub fn first_seed(self) -> u64 {
         match self {
-            Self::Outages | Self::Bfd | Self::Budget => LONG_SEEDS,
+            Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             _ => 0,
         }
     }
@@ -65,6 +67,7 @@ impl Feature {
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages => 60,
             Self::Budget => 15,
+            Self::Classes => 25,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
         (0..self as usize).for_each(|_| _ = dice.any());

@@ -212,6 +212,7 @@ impl Machine {
             doubts_id: false,
             is_standalone: settings.nodes.len() == 1,
             settings,
+            first_slots: node::first_slots,
             disk: self.disk.file.clone(),
             // No call is refused here.
             called_within: Default::default(),
@@ -377,7 +378,7 @@ impl Process {
         let Some(Contents::Tcp(packet)) = frame::parse(frame) else {
             return steering;
         };
-        let slot = cluster::slot_of(packet.from.ip());
+        let slot = cluster::hashed_slot(packet.from.ip());
         match self.seed >> (slot.0 % 64) & 1 {
             0 => placement.of_group(placement.group_of(slot)),
             _ => steering,

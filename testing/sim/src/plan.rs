@@ -185,6 +185,10 @@ pub(crate) struct Revision {
     /// A community that import gives to external routes, and export takes off. A peer can read
     /// one only if a route was imported under one revision and exported under another.
     pub(crate) label: Option<u32>,
+    /// The peers that have no `[[peer]]` entry.
+    pub(crate) unlisted: Vec<usize>,
+    /// Each export policy rejects this community, which no route has. So it changes every client's class, and no route.
+    pub(crate) unused_community: Option<u32>,
 }
 
 impl Revision {
@@ -221,6 +225,7 @@ pub(crate) struct Plan {
     pub(crate) deferral_time: Option<Duration>,
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
+    pub(crate) has_classes: bool,
     /// The router's next hops.
     pub(crate) vips: Vec<Ipv4Addr>,
     pub(crate) wake_peers: bool,
@@ -276,6 +281,7 @@ impl Plan {
             deferral_time: has(Feature::Outages).then(|| seconds(dice.pick(&[30, 45]))),
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
+            has_classes: has(Feature::Classes),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -307,6 +313,12 @@ impl Plan {
             .filter(|_| plan.overload)
         {
             (peer.mark, peer.flight_segments) = (Some(mark), 200);
+        }
+        if plan.has_classes {
+            plan.revisions[0].unused_community = Some(0);
+            plan.revisions[0].unlisted = (0..dice.within(0..3))
+                .map(|_| dice.within(0..plan.peers.len()))
+                .collect();
         }
         if has(Feature::Locations) {
             plan.scatter(dice);
@@ -448,7 +460,10 @@ impl Plan {
             let marks = marks.map(|mark| format!("{{ then.add_community = ['0:{mark}'] }}"));
             let sieve = peer.sieve.term().filter(|_| !revision.omits_sieves);
             let bulk = peer.extras.refuses_bulk.then(|| BULK_REFUSAL.to_owned());
-            let terms = bulk.into_iter().chain(sieve).chain(marks);
+            let unused = (revision.unused_community).map(|it| {
+                format!("{{ match.community = ['64998:{it}'], then.action = 'reject' }}")
+            });
+            let terms = bulk.into_iter().chain(sieve).chain(unused).chain(marks);
             let terms = Vec::from_iter(terms.chain(unlabel.clone())).join(", ");
             line(format!(
                 "[policy.{name}]\ndefault = 'accept'\nterm = [{terms}]"
@@ -464,11 +479,26 @@ impl Plan {
             }
         }
         for (number, peer) in peers.iter().enumerate() {
-            line(format!("[[peer]]\naddress = '{}'", peer.end()));
-            line(format!("group = 'p{number}'\n[group.p{number}]"));
+            if !revision.unlisted.contains(&number) {
+                line(format!(
+                    "[[peer]]\naddress = '{}'\ngroup = 'p{number}'",
+                    peer.end()
+                ));
+            }
+            line(format!("[group.p{number}]"));
             line(peer.group_keys());
             if self.has_budget {
                 line("hold_down = 30".into());
+            }
+        }
+        // These never connect. Beside so many classes the real clients' are small, and get a few slots each.
+        if let Some(unused) = revision.unused_community {
+            for n in 0..12 {
+                line(format!(
+                    "[[peer]]\naddress = '10.0.{n}.0/29'\ngroup = 'idle{n}'\n\
+                     [group.idle{n}]\nrole = 'client'\nexport = 'idle{n}'\n\
+                     [policy.idle{n}]\ndefault = 'accept'\nterm = [{{ then.add_community = ['{n}:{unused}'] }}]"
+                ));
             }
         }
         for location in (0..LOCATIONS).filter(|&n| n == 0 || peers.iter().any(|p| p.location == n))

@@ -40,7 +40,7 @@ pub(crate) fn describe(world: &World) {
 fn describe_slots(world: &World, map: &Map) {
     let names = |all: &[Holder]| Vec::from_iter(all.iter().map(|one| name(world, one.node)));
     for (number, slot) in map.slots.iter().enumerate() {
-        let mut slots = world.plan.peers.iter().map(|p| cluster::slot_of(p.end()));
+        let mut slots = world.plan.peers.iter().map(|p| map.slot_of(p.end()));
         let peer = slots.position(|slot| usize::from(slot.0) == number);
         if peer.is_some() || !slot.joiners.is_empty() {
             let (standbys, joiners) = (names(&slot.standbys), names(&slot.joiners));

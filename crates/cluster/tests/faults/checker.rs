@@ -227,8 +227,9 @@ fn check_slot_change(old: &Map, before: &Slot, new: &Map, after: &Slot) {
     }
     let survives = |&node: &NodeId| old.tenure(node).is_some() && new.tenure(node).is_some();
     if reborn {
+        // A shadow drops its sessions on purpose.
         return assert!(
-            !before.copies().any(|node| survives(&node)),
+            !new.cluster_mode.speaks() || !before.copies().any(|node| survives(&node)),
             "reborn with a copy in service"
         );
     }

@@ -377,6 +377,7 @@ fn zones_that_would_overfill_a_node_are_refused() {
 fn check_zones(world: &mut World, zones: &str, start_together: bool) -> Result<(), Refusal> {
     let change = Change::Configure {
         settings: zoned(zones),
+        slots: Default::default(),
         replaces_version: world.map(0).settings_version,
     };
     (world.process(0).member).check_arrivals(&change, start_together)
@@ -400,6 +401,7 @@ fn any_node_of_a_new_zone_may_be_the_first_to_start() {
     settings.nodes.remove(5);
     let swap = Change::Configure {
         settings,
+        slots: Default::default(),
         replaces_version: world.map(0).settings_version,
     };
     let result = world.process(0).member.check_arrivals(&swap, false);
@@ -497,6 +499,7 @@ fn nodes_that_are_short_of_memory_can_be_given_another_by_force_and_those_with_r
     for nodes in 3..9 {
         let more = || Change::Configure {
             settings: settings(0..=nodes, "more"),
+            slots: Default::default(),
             replaces_version: 1,
         };
         let mut world = loaded_beside_a_spare(nodes, table(14 * nodes as u64, false));

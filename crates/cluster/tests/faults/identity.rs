@@ -122,6 +122,7 @@ fn but_they_still_count_if_they_are_gone_before_the_others_have_saved() {
         world.machines[1].disk_full = true;
         let change = Change::Configure {
             settings: settings(0..2, "two"),
+            slots: Default::default(),
             replaces_version: world.map(0).settings_version,
         };
         let ticket = world.submit(0, change);
@@ -414,6 +415,7 @@ fn a_loss_of_power_at_any_moment_of_a_removal_leaves_one_cluster_with_what_was_c
             0,
             Change::Configure {
                 settings,
+                slots: Default::default(),
                 replaces_version,
             },
         );

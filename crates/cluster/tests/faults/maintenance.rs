@@ -67,6 +67,7 @@ fn a_node_that_the_majority_needs_is_not_removed_nor_drained_unless_forced() {
     ));
     let removal = Change::Configure {
         settings: settings([leader, others[0]], "fewer"),
+        slots: Default::default(),
         replaces_version: 1,
     };
     assert!(is_refused(world.change(leader, removal.clone())));
@@ -329,6 +330,7 @@ fn a_rollback_is_made_although_the_disks_have_been_full_since_a_loss_of_power() 
     world.settle();
     let rollback = Change::Configure {
         settings: settings(0..3, "undone"),
+        slots: Default::default(),
         replaces_version: 2,
     };
     assert_eq!(force(&mut world, 0, rollback), Err(Refusal::NotSaved));

@@ -24,6 +24,7 @@ fn begin(world: &mut World, node: usize, settings: Settings) -> stratus_cluster:
     let replaces_version = world.map(node).settings_version;
     let change = Change::Configure {
         settings,
+        slots: Default::default(),
         replaces_version,
     };
     world.submit(node, change)

@@ -93,6 +93,7 @@ impl Storm {
             node,
             Change::Configure {
                 settings,
+                slots: Default::default(),
                 replaces_version: map.settings_version,
             },
         );

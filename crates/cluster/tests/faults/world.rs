@@ -196,6 +196,7 @@ impl World {
             entropy: u128::from(seed).to_le_bytes(),
             cluster: self.cluster_of(node),
             doubts_id: self.machines[node].lacks_file,
+            first_slots: |_| Default::default(),
             is_standalone: self.file.nodes.len() == 1,
             settings: self.file.clone(),
             disk: self.machines[node].disk.clone(),
@@ -429,6 +430,7 @@ impl World {
             node,
             Change::Configure {
                 settings,
+                slots: Default::default(),
                 replaces_version,
             },
         )

@@ -30,7 +30,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cluster::{Lane, NodeId, PeerPath, PeerPaths, Request, slot_of};
+use cluster::{Lane, NodeId, PeerPath, PeerPaths, Request};
 use config::Mode;
 use wire::{Fragment, Frame, Interface, Mac};
 
@@ -142,10 +142,11 @@ impl Steering {
                 self.handle_frame(&whole, Via::Node, bus, now);
             }
         } else if let Some(peer) = vip_port.receive(frame, via, view, now).map(|it| it.peer()) {
-            match view.slot(slot_of(peer)).owner == view.me {
-                true => bus.try_to_tell_slot(slot_of(peer), || {
-                    ToSessions::Frame(Bytes::copy_from_slice(frame))
-                }),
+            let slot = view.slot_of(peer);
+            match view.slot(slot).owner == view.me {
+                true => {
+                    bus.try_to_tell_slot(slot, || ToSessions::Frame(Bytes::copy_from_slice(frame)))
+                }
                 false => self.strangers.count(Refusal::Stranger, peer, now),
             }
         } else if let Some((peer, mac)) = vip_port.poll_neighbour() {
@@ -153,7 +154,7 @@ impl Steering {
             if let Some(service) = view.config.router.address_for(peer) {
                 (self.stranded).handle_answer(peer, [self.interface.mac, mac], service);
             }
-            bus.try_to_tell_slot(slot_of(peer), || ToSessions::Neighbour(peer, mac));
+            bus.try_to_tell_slot(view.slot_of(peer), || ToSessions::Neighbour(peer, mac));
         }
     }
 

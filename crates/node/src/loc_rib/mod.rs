@@ -264,10 +264,7 @@ impl Applying {
         // Every node has the same Loc-RIB, and each closes the peers whose slots it owns.
         for peer in memory::crowding(&mut self.decisions.table.write(), &view.config) {
             let reason = "its prefixes crowd one shard".into();
-            bus.tell_slot(
-                cluster::slot_of(peer),
-                ToSessions::HoldDown { peer, reason },
-            );
+            bus.tell_slot(view.slot_of(peer), ToSessions::HoldDown { peer, reason });
         }
         let changed = self.decisions.table.read().changed();
         if std::mem::replace(&mut self.told_change, changed) != changed {

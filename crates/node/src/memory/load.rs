@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use cluster::{Load, NodeLoad, RouteBytes, ShardId, SlotId, slot_of};
+use cluster::{Load, NodeLoad, RouteBytes, ShardId, SlotId};
 use rib::{LocRib, Shards, Weight};
 
 use super::Memory;
@@ -32,13 +32,15 @@ impl Memory {
         let owned = numbered.filter(|(_, slot)| slot.owner == view.me && held > 0);
         let mut slots = BTreeMap::from_iter(owned.map(|(slot, _)| (slot, buffers)));
         for &(peer, weight) in self.usages.iter().flat_map(|it| &it.routes) {
-            slots.entry(slot_of(peer)).and_modify(|it| *it += weight);
+            slots
+                .entry(view.slot_of(peer))
+                .and_modify(|it| *it += weight);
         }
         let node = NodeLoad {
             room_bytes: view.budget.routes_bytes as u64,
             loc_rib: route_bytes(table.weight()),
         };
-        let unread = self.unread_by_slot();
+        let unread = self.unread_by_slot(view);
         let slots = slots.into_iter().map(|(slot, it)| {
             let unread_bytes = unread.get(&slot).copied().unwrap_or(0);
             (
@@ -58,7 +60,7 @@ impl Memory {
     }
 
     /// Shares out what slow readers hold, as they may hold the same chunks.
-    fn unread_by_slot(&self) -> BTreeMap<SlotId, u64> {
+    fn unread_by_slot(&self, view: &View) -> BTreeMap<SlotId, u64> {
         let slow = || {
             (self.usages.iter()).flat_map(|usage| {
                 usage
@@ -71,7 +73,7 @@ impl Memory {
         let held = route_bytes(Weight::ordinary(held.min(self.output_bytes)));
         let (all_bytes, mut slots) = (slow().map(|it| it.0).sum(), BTreeMap::new());
         for &(bytes, peer) in slow() {
-            *slots.entry(slot_of(peer)).or_default() += held.scaled(bytes, all_bytes).bytes;
+            *slots.entry(view.slot_of(peer)).or_default() += held.scaled(bytes, all_bytes).bytes;
         }
         slots
     }

@@ -20,8 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::{NodeId, SlotId, Tenure, slot_of};
-use config::Config;
+use cluster::{NodeId, SlotId, Tenure};
 use rib::{LocRib, SessionId, Shards};
 
 use crate::clock::REPEAT_INTERVAL;
@@ -262,7 +261,7 @@ impl Memory {
             if now < eviction.next_order {
                 return true;
             }
-            let (slot, excess) = (slot_of(peer), eviction.excess);
+            let (slot, excess) = (view.slot_of(peer), eviction.excess);
             let is_new = eviction.next_order == now;
             // An eviction is lost if the slot's owner dies, so it is repeated until the session has ended.
             let listed = holders.sources.get(&slot).map_or(&[][..], Vec::as_slice);
@@ -321,7 +320,7 @@ impl Memory {
             || self.reviews.is_multiple_of(REVIEWS_PER_NOTE)
         {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
-            census.charges = charges(holders, &self.usages, &joined, &view.config);
+            census.charges = charges(holders, &self.usages, &joined, view);
         }
         census
     }
@@ -354,8 +353,9 @@ fn charges(
     holders: &Holders<'_>,
     usages: &[Usage],
     joined: &BTreeSet<SlotId>,
-    config: &Config,
+    view: &View,
 ) -> BTreeMap<IpAddr, Charge> {
+    let config = &view.config;
     let mut charges = BTreeMap::<IpAddr, Charge>::new();
     for (peer, account) in holders.table.accounts() {
         let charge = charges.entry(peer).or_default();
@@ -366,7 +366,7 @@ fn charges(
         let charge = charges.entry(peer).or_default();
         charge.placed += weight;
         charge.received += weight;
-        charge.is_being_copied = joined.contains(&slot_of(peer));
+        charge.is_being_copied = joined.contains(&view.slot_of(peer));
     }
     for (peer, weight) in holders.shards.charges() {
         charges.entry(peer).or_default().placed += weight;

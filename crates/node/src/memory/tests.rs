@@ -11,6 +11,8 @@ use bgp::{Attributes, Family, Nlri, Prefix};
 use cluster::{Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, Request};
 use config::Config;
 
+use cluster::hashed_slot;
+
 use super::*;
 use crate::observe::HoldDownInfo;
 use crate::sessions::journal::Phase;
@@ -212,7 +214,7 @@ impl Pair {
 }
 
 fn slot(map: &mut Map) -> &mut cluster::Slot {
-    &mut map.slots[usize::from(slot_of(PEER).0)]
+    &mut map.slots[usize::from(hashed_slot(PEER).0)]
 }
 
 #[test]

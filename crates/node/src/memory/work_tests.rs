@@ -20,7 +20,7 @@ struct Counted {
 
 impl Counted {
     fn new() -> Counted {
-        let view = View::lone(Config::parse(CONFIG).unwrap());
+        let view = View::lone(config::Config::parse(CONFIG).unwrap());
         let mut shards = Shards::new(view.config.clone(), view.map.generation);
         ShardId::all().for_each(|shard| shards.acquire(shard));
         shards.add_source(Source {
@@ -134,7 +134,7 @@ fn flood(pair: &mut Pair, mib: u64) -> u64 {
 fn a_copy_of_another_slot_does_not_excuse_a_peers_flood() {
     let mut pair = rejecting();
     pair.change(|map, since| {
-        let other = &mut map.slots[usize::from(slot_of(PEER).0 ^ 1)];
+        let other = &mut map.slots[usize::from(cluster::hashed_slot(PEER).0 ^ 1)];
         (other.owner, other.epoch) = (NodeId::of("b"), Epoch::at(since));
         let node = NodeId::of("a");
         other.joiners.push(Holder { node, since });

@@ -429,7 +429,7 @@ pub struct SlotLife {
 impl SlotLife {
     /// That of the slot of `peer`.
     pub fn of(peer: IpAddr, map: &Map) -> Option<SlotLife> {
-        let (generation, born) = (map.generation, map.slot(cluster::slot_of(peer))?.born);
+        let (generation, born) = (map.generation, map.slot(map.slot_of(peer))?.born);
         Some(SlotLife { generation, born })
     }
 }

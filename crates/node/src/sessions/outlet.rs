@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{Fault, NodeId, Role, slot_of};
+use cluster::{Fault, NodeId, Role};
 use wire::{Interface, Outgoing, Port};
 
 use crate::bus::{Address, Bus};
@@ -157,7 +157,7 @@ fn relay_for(turn: usize, peer: IpAddr, view: &View) -> Option<NodeId> {
     }
     let is_left = |id: &NodeId| *id != view.me && !relays.contains(id) && is_fit(*id, view);
     let mut rest = Vec::from_iter(view.map.in_service().filter(is_left));
-    let first = usize::from(slot_of(peer).0) % rest.len().max(1);
+    let first = usize::from(view.slot_of(peer).0) % rest.len().max(1);
     rest.rotate_left(first);
     let is_beyond_cut = |&id: &NodeId| id != view.me && view.may_be_beyond_cut_with(id, peer);
     rest.extend(view.map.in_service().filter(is_beyond_cut));
@@ -179,7 +179,11 @@ fn is_fit(node: NodeId, view: &View) -> bool {
 /// gateways, a node that names others. A router that has lost its uplink still answers every probe.
 fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
     let is_fit = |id: &NodeId| is_fit(*id, view);
-    let standbys = view.slot(slot_of(peer)).standbys.iter().map(|it| it.node);
+    let standbys = view
+        .slot(view.slot_of(peer))
+        .standbys
+        .iter()
+        .map(|it| it.node);
     let mut relays = Vec::from_iter(standbys.filter(is_fit));
     let nodes = view.config.nodes.iter().map(|node| {
         let mut gateways = node.gateways.iter();
@@ -193,7 +197,7 @@ fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
     let others = Vec::from_iter(others.map(|(id, _)| id));
     if !others.is_empty() && !others.iter().any(|it| relays.contains(it)) {
         // Second, as the first standby mends most stalls, and a third turn would come late.
-        let other = others[usize::from(slot_of(peer).0) % others.len()];
+        let other = others[usize::from(view.slot_of(peer).0) % others.len()];
         relays.insert(relays.len().min(1), other);
     }
     // Where most nodes have lost an IP version, they lose only their VIPs, and the rest send for them.
@@ -205,7 +209,7 @@ fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
         .is_some_and(|it| it.fault == Some(Fault::NoIngress));
     if is_faulty && !relays.first().is_some_and(is_whole) {
         let whole = Vec::from_iter(view.map.in_service().filter(is_whole));
-        let other = whole.get(usize::from(slot_of(peer).0) % whole.len().max(1));
+        let other = whole.get(usize::from(view.slot_of(peer).0) % whole.len().max(1));
         if let Some(&first) = relays.iter().find(|it| is_whole(it)).or(other) {
             relays.retain(|&it| it != first);
             relays.insert(0, first);

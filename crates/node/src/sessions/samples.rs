@@ -9,7 +9,7 @@
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{SlotId, slot_of};
+use cluster::SlotId;
 use rib::{LogIndex, SessionId, ShardId};
 
 use super::feeder::Feeder;
@@ -72,11 +72,10 @@ impl Samples {
     }
 
     /// `session` has parsed some input, and if that changed any route, the last was in `fed`.
-    pub(crate) fn note_parsed(&mut self, session: &Session, fed: Option<ShardId>) {
+    pub(crate) fn note_parsed(&mut self, slot: SlotId, session: &Session, fed: Option<ShardId>) {
         self.samples.retain_mut(|sample| match sample.stage {
             Stage::Unparsed(peer, at) if peer == name(session) && at < session.replica.parsed => {
-                let probing =
-                    fed.map(|shard| sample.stage = Stage::Probing(slot_of(peer.0), shard, None));
+                let probing = fed.map(|shard| sample.stage = Stage::Probing(slot, shard, None));
                 probing.is_some()
             }
             _ => true,

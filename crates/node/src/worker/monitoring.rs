@@ -95,7 +95,11 @@ impl Worker {
             let mut answer = match read.table {
                 Table::LocRib => self
                     .with_table(|it| (it.pick(Picker::of_buckets(window, read.buckets)), it.len())),
-                Table::Peer(peer, _) if !known.contains(&cluster::slot_of(peer)) => None,
+                Table::Peer(peer, _)
+                    if self.slot_of(peer).is_none_or(|slot| !known.contains(&slot)) =>
+                {
+                    None
+                }
                 Table::Peer(..) => sessions.get(&read.table).and_then(|session| {
                     let (routes, mut picker) = (
                         &session.replica.routes,

@@ -137,7 +137,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             (peers, slots)
         })),
         Question::Peer(peer) => {
-            let info = handle.on_worker(handle.thread_of(peer), move |w, now| {
+            let info = handle.on_thread_of(peer, move |w, now| {
                 Some(w.peer(peer, now)).filter(|it| it.session.is_some() || w.knows_slot_of(peer))
             });
             encode_answer(info.await.and_then(|it| it.ok_or(NoAnswer)))
@@ -203,14 +203,12 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             }))
         }
         Question::Clear(peer, text) => {
-            call(handle, handle.thread_of(peer), move |worker, _| {
-                worker.clear(peer, &text)
-            })
-            .await
+            let clearing = handle.on_thread_of(peer, move |worker, _| worker.clear(peer, &text));
+            encode_answer(clearing.await)
         }
         Question::IsCleared(clearing) => {
-            let thread = handle.thread_of(clearing.peer);
-            call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
+            let answer = handle.on_thread_of(clearing.peer, move |w, _| w.is_cleared(&clearing));
+            encode_answer(answer.await)
         }
         Question::Try(task) => super::nodes::doctor::try_out(api, task)
             .await

@@ -237,7 +237,7 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let other = (0..7).find(|n| !copies.contains(n)).unwrap();
     let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
     // One that was taken out before the others has no copy that counts.
-    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    let slot = map.slot(map.slot_of(super::bench::PEER)).unwrap();
     assert!(!slot.reserves.is_empty());
     for n in (0..7).filter(|&n| slot.involves(id(n))) {
         assert!(error(bench.serve(drain(api.clone(), n)).await).contains("last copies"));
@@ -271,7 +271,7 @@ async fn the_removal_of_nodes_that_are_down_with_the_last_copies_ends_no_session
     bench.run(5).await;
     let other = (0..7).find(|n| !copies.contains(n)).unwrap();
     let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
-    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    let slot = map.slot(map.slot_of(super::bench::PEER)).unwrap();
     let last = (0..7).filter(|&n| slot.involves(id(n)));
     let names = Vec::from_iter(last.map(|n| format!("n{n}")));
     let removal = api.remove_nodes(&names, String::new(), false);

@@ -14,7 +14,7 @@ mod tests;
 
 use std::net::IpAddr;
 
-use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId};
+use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId, hashed_slot};
 use ipnet::IpNet;
 use libc::{
     BPF_A, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH, BPF_MUL,
@@ -36,6 +36,8 @@ const BLOOM_WORDS: usize = 1004;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
+/// The room that the filter of exceptions takes from the others, for its code and its least share.
+const EXCEPTIONS_OVERHEAD_WORDS: usize = 44;
 
 /// The cells in which each family's part leaves what it has found.
 const PORTS: u32 = 0;
@@ -49,6 +51,7 @@ const FIRST_SEQ_BYTE: u32 = 7;
 const SLOT_BIT: u32 = 8;
 const ACK_NUMBER: u32 = 9;
 const TAG_HASHES: [u32; 2] = [10, 11];
+const IS_HANDED_ON: u32 = 12;
 
 const NEXT_HEADER_AT: u32 = 6;
 const FRAGMENT_AT: u32 = 6;
@@ -77,6 +80,9 @@ pub(crate) struct Rules {
     pub(crate) loud: Vec<Flow>,
     pub(crate) noisy: Vec<IpAddr>,
     pub(crate) handed_on: Vec<SlotId>,
+    /// The program can compute only a peer's hashed slot. For these connections, of peers that are placed by update
+    /// group, `handed_on` says the opposite of what it does for their real slot. Any reader passes on what is not its own.
+    pub(crate) exceptions: Vec<Flow>,
     /// The slots whose segments go straight to their groups, and how many groups have a queue of their own.
     pub(crate) own: Vec<SlotId>,
     pub(crate) groups: usize,
@@ -94,6 +100,11 @@ impl Rules {
         // A peer that has left the configuration still has to close its connection.
         let connected = spec.flows().map(|(flow, _)| flow.remote.ip().into());
         let slots = (0..SLOTS as u16).map(SlotId);
+        let is_handed_on = |slot| forwarding_table.owner(slot).is_some();
+        let is_exception = |flow: &Flow| {
+            let peer = flow.remote.ip();
+            is_handed_on(forwarding_table.slot_of(peer)) != is_handed_on(hashed_slot(peer))
+        };
         Rules {
             services: forwarding_table.addresses().to_vec(),
             gateways: gateways.iter().map(|it| (*it, pinned(it))).collect(),
@@ -111,8 +122,9 @@ impl Rules {
             loud: spec.loud.clone(),
             own: spec.own_slots.clone(),
             groups,
-            handed_on: slots
-                .filter(|&slot| forwarding_table.owner(slot).is_some())
+            handed_on: slots.filter(|&slot| is_handed_on(slot)).collect(),
+            exceptions: (spec.flows().map(|(flow, _)| flow))
+                .filter(is_exception)
                 .collect(),
         }
     }
@@ -335,7 +347,7 @@ impl Rules {
         let masked = source()
             .zip(ranges.mask())
             .map(|(word, mask)| [word, alu(BPF_AND, mask)].concat());
-        // The address's residue, word by word, as `cluster::slot_of` has it.
+        // The address's residue, word by word, as `cluster::hashed_slot` has it.
         let carry = alu(BPF_MUL, ((1 << 32) % u64::from(SLOT_MODULUS)) as u32);
         let reduce = alu(BPF_MOD, SLOT_MODULUS);
         let add = |word| {
@@ -403,9 +415,12 @@ impl Rules {
                 Trust::Ended => {}
             }
         }
-        let all = addresses.len() + flows.len() + flooded.len() + loud.len();
+        let exceptions = Vec::from_iter(self.exceptions.iter().map(hash));
+        let all = addresses.len() + flows.len() + flooded.len() + loud.len() + exceptions.len();
+        let all_words =
+            BLOOM_WORDS - EXCEPTIONS_OVERHEAD_WORDS * usize::from(!exceptions.is_empty());
         let share = |members: &[u32]| {
-            let fair = BLOOM_WORDS * members.len() / all.max(1);
+            let fair = all_words * members.len() / all.max(1);
             let words = fair.max(LEAST_SHARE_WORDS);
             words.min(WORDS_PER_MEMBER * members.len()).max(1)
         };
@@ -446,6 +461,19 @@ impl Rules {
             bloom::unless_member(&loud, share(&loud), Queue::Flooded.pick()),
             Queue::Loud.pick(),
         ];
+        let toggle = [recall(IS_HANDED_ON), alu(BPF_XOR, 1), store(IS_HANDED_ON)].concat();
+        let if_handed_on = match exceptions.is_empty() {
+            true => if_slot_is_in(&self.handed_on, Queue::Forwarder.pick()),
+            false => [
+                [constant(1), store(IS_HANDED_ON)].concat(),
+                if_slot_is_in(&self.handed_on, toggle.clone()),
+                recall(FLOW_HASH),
+                bloom::unless_member(&exceptions, share(&exceptions), toggle),
+                recall(IS_HANDED_ON),
+                unless_is(0, Queue::Forwarder.pick()),
+            ]
+            .concat(),
+        };
         // As `Threads::group_of` has it.
         let group = [
             recall(SLOT),
@@ -466,7 +494,7 @@ impl Rules {
                 bloom::unless_member(&flows, share(&flows), untrusted.concat()),
             ]
             .concat(),
-            if_slot_is_in(&self.handed_on, Queue::Forwarder.pick()),
+            if_handed_on,
             if_own.unwrap_or_default(),
             Queue::Sessions.pick(),
         ]

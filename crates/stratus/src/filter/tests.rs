@@ -156,6 +156,7 @@ fn rules(peers: u32) -> Rules {
         loud: vec![flow(2, 7000, near).0, flow(3, 7000, near).0],
         own: Vec::new(),
         groups: 0,
+        exceptions: Vec::new(),
         handed_on: (0..SLOTS as u16)
             .filter(|slot| slot % 3 > 0)
             .map(SlotId)
@@ -199,7 +200,7 @@ fn a_trusted_segment_of_an_own_slot_goes_to_the_group_that_has_the_slot() {
             });
             has_it
         });
-        let slot = cluster::slot_of(peer);
+        let slot = cluster::hashed_slot(peer);
         let group = own.contains(&slot).then(|| threads.group_of(slot));
         assert_eq!(found, Some(group.unwrap_or(threads.groups())), "{peer}");
     }
@@ -423,7 +424,7 @@ fn any_number_of_peers_gets_through_and_few_others_do() {
             .step_by(1 + peers as usize / 1000 * 2)
             .map(scattered)
         {
-            let queue = match rules.handed_on.contains(&cluster::slot_of(peer)) {
+            let queue = match rules.handed_on.contains(&cluster::hashed_slot(peer)) {
                 true => Queue::Forwarder,
                 false => Queue::Sessions,
             };
@@ -445,6 +446,29 @@ fn any_number_of_peers_gets_through_and_few_others_do() {
 }
 
 #[test]
+fn peers_that_are_placed_by_update_group_mostly_go_straight_to_their_reader() {
+    if run_in_namespace("peers_that_are_placed") {
+        return;
+    }
+    let mut rules = rules(1260);
+    rules.exceptions = Vec::from_iter(rules.flows.iter().step_by(4).map(|&(flow, _)| flow));
+    let (mut bench, mut strays) = (Bench::new(&rules), 0);
+    for (flow, _) in &rules.flows {
+        let (peer, is_exception) = (flow.remote.ip(), rules.exceptions.contains(flow));
+        let queue = match rules.handed_on.contains(&hashed_slot(peer)) != is_exception {
+            true => Queue::Forwarder,
+            false => Queue::Sessions,
+        };
+        let found = bench.sort(&segment(peer, flow.remote.port(), ACK));
+        assert!(
+            found == queue || !is_exception && [Queue::Forwarder, Queue::Sessions].contains(&found)
+        );
+        strays += usize::from(found != queue);
+    }
+    assert!(strays <= 40, "{strays}");
+}
+
+#[test]
 fn the_largest_program_is_within_the_kernels_limit() {
     let mut rules = rules(100_000);
     let long = (0..WIDE_RANGES as u32).map(|it| IpNet::new(scattered(2 * it + 1), 127).unwrap());
@@ -461,5 +485,7 @@ fn the_largest_program_is_within_the_kernels_limit() {
     rules.peers.drain(40..100_000);
     (rules.own, rules.groups) = (rules.handed_on.clone(), 8);
     rules.gateways.extend(rules.gateways.clone());
+    assert!(rules.program(0).len() < 4096 - 50);
+    rules.exceptions = vec![rules.flows[0].0];
     assert!(rules.program(0).len() < 4096 - 50);
 }

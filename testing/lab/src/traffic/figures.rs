@@ -1,12 +1,14 @@
 //! What a phase cost, how long sessions stood still, and how a join went.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Context, Result};
 
 use super::locations::Ledgers;
 use super::phase::Current;
 use super::scenario::{Action, micros};
 use super::{Run, ideal};
-use crate::by_peer::{ByPeer, PeerEnd};
+use crate::by_peer::{ByPeer, PeerEnd, owners};
 use crate::checker::{Evidence, Ledger};
 use crate::peers::Trace;
 use crate::report::{PhaseReport, RelayReport};
@@ -39,6 +41,22 @@ impl Run {
         self.add_pauses(current, evidence, &mut report);
         self.add_join(current, evidence, ledger, &mut report);
         report
+    }
+
+    pub(super) fn add_policies_per_node(&mut self) -> Result<()> {
+        let mut policies = HashMap::<_, HashSet<_>>::new();
+        let mut owners = owners(&self.testbed.rig)?;
+        for peer in &self.world.peers {
+            let owner = owners.remove(&peer.address.into());
+            policies.entry(owner).or_default().extend(peer.policy);
+        }
+        let most = policies.values().map(HashSet::len).max();
+        self.report
+            .phases
+            .last_mut()
+            .context("no phase")?
+            .policies_per_node = most;
+        Ok(())
     }
 
     /// Adds each peer's figures to the phase that was recorded last.

@@ -56,6 +56,7 @@ struct Run {
     /// Whether a phase that has lost sessions still waits for them to return.
     keep_going: bool,
     reports_by_peer: bool,
+    counts_policies: bool,
     scripts_written: u32,
     /// The peers whose sessions, and no others, `config diff` has said will end in this phase.
     listed_resets: Option<BTreeSet<IpAddr>>,
@@ -142,6 +143,7 @@ impl Run {
             joined: BTreeSet::new(),
             keep_going: scenario.keep_going,
             reports_by_peer: args.by_peer,
+            counts_policies: scenario.limits.policies_per_node.is_some(),
             scripts_written: 0,
             listed_resets: None,
             report: Report {

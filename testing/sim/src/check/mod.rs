@@ -11,6 +11,7 @@
 //! | `gap` | I8, P2: a prefix that always had a saved path is never withdrawn |
 //! | `hidden` | I8: nor from a peer that is sent only some paths, while one of those is best |
 //! | `log` | I3: all nodes read the same log |
+//! | `slots` | I3: an address keeps its slot |
 //! | `order` | I4, I5, I7, P4: clients follow the log, and no version goes back |
 //! | `minority` | P5: a node that is cut off falls silent |
 //! | `tables` | I6, P3: every peer ends with what the reference chooses |
@@ -33,6 +34,7 @@ mod needless;
 mod order;
 mod quiet;
 pub(crate) mod sessions;
+mod slots;
 mod stream;
 mod tables;
 
@@ -104,6 +106,7 @@ pub(crate) struct Checks {
     pub(crate) hidden: hidden::Hidden,
     pub(crate) health: health::Health,
     log: log::Log,
+    slots: slots::Slots,
     pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
     pub(crate) tables: tables::Tables,
@@ -124,6 +127,7 @@ impl Checks {
             hidden: Default::default(),
             health: Default::default(),
             log: log::Log::new(&plan.prefixes),
+            slots: slots::Slots::new(plan.peers.iter().map(|peer| peer.end()).collect()),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
             tables: Default::default(),
@@ -151,6 +155,7 @@ impl Checks {
     ) -> Verdict {
         if let cluster::Event::Map(map) = event {
             self.health.map(map, now)?;
+            self.slots.map(map)?;
         }
         for (prefix, chosen) in self.log.event(node, event)? {
             self.order.decided(prefix, chosen, &self.ledger)?;

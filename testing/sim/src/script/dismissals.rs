@@ -66,7 +66,7 @@ impl Script {
     pub(super) fn owner(&self, peer: usize) -> Option<usize> {
         let world = &self.world;
         let map = world.machines[0].map(world.now)?;
-        let slot = map.slot(cluster::slot_of(world.plan.peers[peer].end()))?;
+        let slot = map.slot(map.slot_of(world.plan.peers[peer].end()))?;
         world.node_of(slot.owner)
     }
 

@@ -183,7 +183,7 @@ impl Script {
         let map = machine.map(world.now)?;
         map.tenure(machine.id)?;
         let addresses = world.peers.iter().map(|peer| peer.profile.end());
-        let mut slots = addresses.filter_map(|address| map.slot(cluster::slot_of(address)));
+        let mut slots = addresses.filter_map(|address| map.slot(map.slot_of(address)));
         world.node_of(slots.find(|slot| !slot.joiners.is_empty())?.owner)
     }
 

@@ -196,8 +196,8 @@ impl Script {
         let status = world.machines[running[0]].status(world.now);
         let (leader, map) = status.map_or((None, None), |status| (status.leader, status.map));
         let peer = self.dice.within(0..world.peers.len());
-        let slot = cluster::slot_of(world.peers[peer].profile.end());
-        let slot = map.as_ref().and_then(|map| map.slot(slot));
+        let address = world.peers[peer].profile.end();
+        let slot = map.as_ref().and_then(|map| map.slot(map.slot_of(address)));
         let chosen = match self.dice.within(0..10) {
             0 | 1 => leader.and_then(|id| world.node_of(id)),
             2 => slot.and_then(|slot| world.node_of(slot.owner)),

@@ -4,6 +4,7 @@
 //! under churn or with quiet input, then its repair, after which everything must converge. At the
 //! end the sources withdraw one by one, so that every path that was losing has to show itself.
 
+mod classes;
 mod dead_peers;
 mod dismissals;
 mod faults;
@@ -67,6 +68,7 @@ impl Script {
             .for_each(|(n, peer)| info!("p{n} is {peer:?}"));
         self.world.fill_tables()?;
         self.start_all()?;
+        self.list_all_peers()?;
         self.converge()
     }
 
@@ -74,6 +76,9 @@ impl Script {
         self.begin()?;
         for _ in 0..self.dice.within(1..4) {
             self.round()?;
+        }
+        if self.world.plan.has_classes {
+            self.regroup()?;
         }
         if self.world.plan.backbone && self.dice.percent(20) {
             self.outstay_restart_time()?;

@@ -90,7 +90,11 @@ impl Script {
         let parse = |text: &str| config::Config::parse(text).expect("a valid configuration");
         let new = parse(&self.world.plan.configuration(number));
         let after = |old: &cluster::Settings| node::settings_after(old, &parse(&old.text), &new);
+        // The log must be safe from a plan that knows nothing of the slots in force.
+        let in_force =
+            (map.as_ref().filter(|_| number.is_multiple_of(2))).map(|map| map.slot_table.clone());
         Change::Configure {
+            slots: node::plan_slots(&new, &in_force.unwrap_or_default()),
             settings: (map.as_ref())
                 .map_or_else(|| node::settings(&new), |map| after(&map.settings)),
             replaces_version: map.map_or(0, |map| map.settings_version),

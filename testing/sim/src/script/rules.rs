@@ -29,6 +29,10 @@ impl Script {
             let longest = millis(self.dice.pick(&[3, 30, 300]));
             self.wait(micros(1)..longest)?;
         }
+        self.fault_beside_a_change()
+    }
+
+    pub(super) fn fault_beside_a_change(&mut self) -> Verdict {
         match self.world.plan.nodes >= 3 {
             true => self.dice.pick(&FAULTS)(self),
             false => Ok(()),

@@ -326,6 +326,7 @@ impl World {
             ticket: Ticket(1),
             change: Change::Configure {
                 settings,
+                slots: Default::default(),
                 replaces_version: state.map.settings_version,
             },
             forced,

@@ -49,7 +49,7 @@ impl State {
         Ok(())
     }
 
-    fn drop_sessions(&mut self, map: &mut Map, index: LogIndex) {
+    pub(super) fn drop_sessions(&mut self, map: &mut Map, index: LogIndex) {
         self.lost.extend((0..).map(SlotId).take(map.slots.len()));
         self.replace_lost(map, index);
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use ids::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::runs::Choices;
 use crate::faults::Role;
 use crate::map::{Map, PreferredNodes, Shard};
 use crate::settings::Settings;
@@ -157,6 +158,7 @@ impl Layout {
         let mut owners: Vec<Option<NodeId>> = vec![None; holders.len()];
         // The cheapest choice comes first: preferred node, the owner, another holder, anybody.
         for choice in usize::from(stays)..4 {
+            let mut shared_out = Choices::default();
             for (number, owner) in owners.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
                 let (candidates, limit) = match choice {
                     0 => (
@@ -173,8 +175,12 @@ impl Layout {
                 if let Some((least, node)) = loads.min().filter(|&(least, _)| least < limit) {
                     load.insert(node, least + 1);
                     *owner = Some(node);
+                    if work == Work::Slots && candidates.len() > 1 {
+                        shared_out.add(number, candidates.iter().copied(), node);
+                    }
                 }
             }
+            (shared_out.in_runs()).for_each(|(number, node)| owners[number] = Some(node));
         }
         owners.into_iter().flatten().collect()
     }

@@ -15,13 +15,14 @@ mod placement;
 mod preferred_nodes;
 mod reports;
 mod roster;
+mod runs;
 mod shards;
 mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ids::{Birth, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SlotId, Tenure};
+use ids::{Birth, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SlotId, SlotTable, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::change::{Refusal, Ticket};
@@ -143,6 +144,7 @@ impl State {
             version: MapVersion::at(first),
             nodes: BTreeMap::new(),
             slots: vec![slot; slots],
+            slot_table: Arc::default(),
             shards: vec![Shard::new(owner, first); shards],
             vips: Vec::new(),
             preferred_nodes: Arc::new(PreferredNodes::first(&record.settings, slots, shards)),
@@ -201,6 +203,12 @@ impl State {
         state.mark_draining(&mut map);
         state.map = Arc::new(map);
         state
+    }
+
+    /// Gives a generation's first state the slots of its configured peers.
+    pub(crate) fn with_slot_table(mut self, table: SlotTable) -> State {
+        Arc::make_mut(&mut self.map).slot_table = Arc::new(table);
+        self
     }
 
     /// Whether some voter is no longer configured, or has yet to leave a joint record.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use ids::{Birth, Epoch, LogIndex, NodeId, SlotId, Tenure};
 
 use super::layout::{Balance, COPIES, Layout, Work, shard_holders};
+use super::runs::Choices;
 use super::{Declaration, Move, Step, Synced, shards};
 use crate::faults::{Fault, Role};
 use crate::map::{Content, Holder, Map, Slot};
@@ -43,14 +44,17 @@ pub(super) fn restore(map: &mut Map, tenures: &[(NodeId, Tenure)]) {
 /// Has each owner that cannot reach the peers change places with a standby that can. A slot that
 /// has no such standby is left to the planned moves, which first make a copy.
 pub(super) fn hand_over_sessions(map: &mut Map, index: LogIndex) {
-    let mut owned = slots_owned(map);
-    for number in 0..map.slots.len() {
-        let slot = &map.slots[number];
-        if map.role(slot.owner) == Role::NoSessions
-            && let Some(successor) = best_standby(map, slot, &[], &owned)
-            && map.role(successor) < Role::NoSessions
-        {
-            *owned.entry(successor).or_default() += 1;
+    hand_over(
+        map,
+        |map, slot| map.role(slot.owner) == Role::NoSessions,
+        index,
+    );
+}
+
+/// Has the owner of each slot that `must_go` change places with a standby that can reach the peers.
+fn hand_over(map: &mut Map, must_go: impl Fn(&Map, &Slot) -> bool, index: LogIndex) {
+    for (number, successor) in successors(map, |slot| must_go(map, slot), &[]) {
+        if map.role(successor) < Role::NoSessions {
             step_slot(&mut map.slots[number], Step::HandOver, successor, index);
         }
     }
@@ -60,21 +64,19 @@ pub(super) fn hand_over_sessions(map: &mut Map, index: LogIndex) {
 /// changes places with the standbys of its shards.
 pub(super) fn suspend(map: &mut Map, node: NodeId, index: LogIndex) {
     map.suspensions = map.suspensions.wrapping_add(1);
-    let mut owned = slots_owned(map);
-    for number in 0..map.slots.len() {
-        let slot = &map.slots[number];
-        // An owner that must hand its sessions over would drop the lagging copy with them.
-        let can_be_spared = slot.copies().count() >= COPIES
+    // An owner that must hand its sessions over would drop the lagging copy with them.
+    let can_spare_one = |map: &Map, slot: &Slot| {
+        slot.copies().count() >= COPIES
             && slot.lagging.is_none()
-            && map.role(slot.owner) != Role::NoSessions;
-        if slot.owner == node
-            && can_be_spared
-            && let Some(successor) = best_standby(map, slot, &[], &owned)
-            && map.role(successor) < Role::NoSessions
-        {
-            *owned.entry(successor).or_default() += 1;
-            step_slot(&mut map.slots[number], Step::HandOver, successor, index);
-        }
+            && map.role(slot.owner) != Role::NoSessions
+    };
+    hand_over(
+        map,
+        |map, slot| slot.owner == node && can_spare_one(map, slot),
+        index,
+    );
+    for number in 0..map.slots.len() {
+        let can_be_spared = can_spare_one(map, &map.slots[number]);
         let slot = &mut map.slots[number];
         let is_node = |it: &Holder| it.node == node;
         if can_be_spared && slot.standbys.iter().any(is_node) || slot.lagging.iter().any(is_node) {
@@ -96,12 +98,33 @@ pub(super) fn suspend(map: &mut Map, node: NodeId, index: LogIndex) {
     }
 }
 
-fn slots_owned(map: &Map) -> BTreeMap<NodeId, usize> {
+/// The next owner of each slot that `must_go` and has a standby, by the slot's number.
+fn successors(
+    map: &Map,
+    must_go: impl Fn(&Slot) -> bool,
+    doomed: &[NodeId],
+) -> BTreeMap<usize, NodeId> {
     let mut owned = BTreeMap::new();
     for slot in &map.slots {
         *owned.entry(slot.owner).or_default() += 1;
     }
-    owned
+    let mut choices = Choices::default();
+    for (number, slot) in map
+        .slots
+        .iter()
+        .enumerate()
+        .filter(|(_, slot)| must_go(slot))
+    {
+        if let Some(successor) = best_standby(map, slot, doomed, &owned) {
+            *owned.entry(successor).or_default() += 1;
+            choices.add(
+                number,
+                slot.standbys.iter().map(|standby| standby.node),
+                successor,
+            );
+        }
+    }
+    choices.in_runs().collect()
 }
 
 /// The standby that is fittest to own the slot. The `doomed` are about to be taken out.
@@ -142,13 +165,12 @@ fn end_tenure(map: &mut Map, node: NodeId, doomed: &[NodeId], index: LogIndex) {
         map.departures = map.departures.saturating_add(1);
     }
     map.slots.iter_mut().for_each(|slot| drop_copy(slot, node));
-    let mut owned = slots_owned(map);
-    for number in 0..map.slots.len() {
-        if map.slots[number].owner == node {
+    let successors = successors(map, |slot| slot.owner == node, doomed);
+    for (number, slot) in map.slots.iter_mut().enumerate() {
+        if slot.owner == node {
             // With no standby the slot stays where it is: the node may be alive, and return.
-            let successor = best_standby(map, &map.slots[number], doomed, &owned).unwrap_or(node);
-            *owned.entry(successor).or_default() += 1;
-            begin_epoch(&mut map.slots[number], successor, index);
+            let successor = successors.get(&number).copied().unwrap_or(node);
+            begin_epoch(slot, successor, index);
         }
     }
     for shard in &mut map.shards {

@@ -69,11 +69,16 @@ fn deal(mut preferred_nodes: Vec<&mut NodeId>, nodes: &[NodeId]) {
         }
         _ => true,
     });
-    for preferred_node in preferred_nodes {
-        *preferred_node = *(nodes.iter().min_by_key(|it| counts[it])).expect("there is a node");
-        counts
-            .entry(*preferred_node)
-            .and_modify(|count| *count += 1);
+    let mut takers = Vec::new();
+    for _ in &preferred_nodes {
+        let taker = *(nodes.iter().min_by_key(|it| counts[it])).expect("there is a node");
+        counts.entry(taker).and_modify(|count| *count += 1);
+        takers.push(taker);
+    }
+    // Neighbouring slots have the same update groups.
+    takers.sort_unstable();
+    for (preferred_node, taker) in preferred_nodes.into_iter().zip(takers) {
+        *preferred_node = taker;
     }
 }
 
@@ -82,7 +87,7 @@ mod tests {
     use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
     use super::*;
-    use ids::slot_of;
+    use ids::hashed_slot;
 
     #[test]
     fn sixty_peers_use_the_nodes_evenly_at_any_spacing_that_is_a_power_of_two() {
@@ -93,7 +98,7 @@ mod tests {
                 for shift in shifts {
                     let mut load = vec![0; configured];
                     for peer in (0..60).map(|number| address(number << shift)) {
-                        load[block_of(slot_of(peer).0.into(), ids::SLOTS, configured)] += 1;
+                        load[block_of(hashed_slot(peer).0.into(), ids::SLOTS, configured)] += 1;
                     }
                     let most = load.iter().max().unwrap();
                     assert!(
@@ -110,7 +115,7 @@ mod tests {
         let mut load = [0; 16];
         for number in 0..96 {
             let peer = Ipv4Addr::from_bits(0x0a00_0001 + number * ids::SLOTS as u32);
-            load[block_of(slot_of(peer.into()).0.into(), ids::SLOTS, 16)] += 1;
+            load[block_of(hashed_slot(peer.into()).0.into(), ids::SLOTS, 16)] += 1;
         }
         assert!(load.iter().all(|&it| it <= 9), "{load:?}");
     }

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ids::{LogIndex, NodeId};
+use ids::{LogIndex, NodeId, SlotTable};
 
 use super::forecast::{Forecast, Stage};
 use super::{Findings, NodeDetails, PeerCheck, State, Submission, placement};
 use crate::change::{Change, Refusal};
+use crate::cluster_mode::ClusterMode;
 use crate::faults::Role;
 use crate::map::{Map, Node, NodeState};
 use crate::settings::Settings;
@@ -61,6 +62,7 @@ impl State {
             Change::Configure {
                 settings,
                 replaces_version,
+                ..
             } if check(&self.map, settings, *replaces_version).is_ok() => {
                 self.overfilled_by_zones(settings, start_together)
             }
@@ -187,6 +189,7 @@ impl State {
             Change::CheckDisks => self.stamp = self.stamp.edited(),
             Change::Configure {
                 settings,
+                slots,
                 replaces_version,
             } => {
                 check(map, &settings, replaces_version)?;
@@ -199,6 +202,7 @@ impl State {
                 self.has_removed |= removes;
                 self.secrets.is_due |= removes;
                 self.configure(map, settings, index);
+                self.place_peers(map, slots, index);
                 // It shares the stamp of the record that it replaces, so bootstrap nodes may find either.
                 if lacks_disks {
                     return Err(Refusal::NotSaved);
@@ -327,6 +331,23 @@ impl State {
         self.configured_at = index;
         self.add_nodes(map);
         placement::rehome(map, |map, node| map.tenure(node).is_none(), index);
+    }
+
+    /// An address keeps its slot, which may hold its session, stale routes or hold-down (I3). Only a shadow that
+    /// is about to be given another cluster's sessions has nothing to lose, and begins all its slots again.
+    fn place_peers(&mut self, map: &mut Map, wanted: SlotTable, index: LogIndex) {
+        let is_vacant =
+            matches!(map.cluster_mode, ClusterMode::Following(..)) && !map.has_sessions();
+        let table = match is_vacant {
+            true => wanted,
+            false => map.slot_table.extended(&wanted),
+        };
+        if table != *map.slot_table {
+            map.slot_table = Arc::new(table);
+            if is_vacant {
+                self.drop_sessions(map, index);
+            }
+        }
     }
 
     /// Makes room for the voters, and the nodes and VIPs of the configuration. A new node has no vote until its

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::{NodeId, Request, RestartFinding, RestartReport, RestartStage, SlotId, slot_of};
+use cluster::{NodeId, Request, RestartFinding, RestartReport, RestartStage, SlotId};
 use rib::{LocRib, LogIndex};
 
 use super::decider::Decider;
@@ -386,7 +386,8 @@ fn is_within(limit: Duration, waited: Duration, needed: Table) -> bool {
 }
 
 fn sent_by(peer: IpAddr, slots: &BTreeMap<SlotId, Senders>, view: &View) -> Option<Table> {
-    let senders = (slots.get(&slot_of(peer))).filter(|it| it.restart == view.map.restart.number);
+    let senders =
+        (slots.get(&view.slot_of(peer))).filter(|it| it.restart == view.map.restart.number);
     senders?.done.get(&peer).copied()
 }
 

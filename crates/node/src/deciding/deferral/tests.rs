@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use cluster::hashed_slot;
+
 use super::*;
 use crate::clock::TICK;
 use crate::restart::senders::Unfinished;
@@ -78,7 +80,7 @@ fn only_a_table_of_this_restart_ends_it_and_no_unconfigured_peer_is_awaited() {
     for (restart, goes_on) in [(0, true), (1, false)] {
         let (with_routes, done) = ([PEER].into(), [(PEER, Table::Whole)].into());
         (node.deferral).handle_senders(
-            slot_of(PEER),
+            hashed_slot(PEER),
             Senders {
                 with_routes,
                 restart,
@@ -106,7 +108,7 @@ fn routes_that_the_last_peers_memberships_draw_are_awaited() {
             on_demand: Some(routes),
             ..Senders::default()
         };
-        node.deferral.handle_senders(slot_of(PEER), senders);
+        node.deferral.handle_senders(hashed_slot(PEER), senders);
         assert!(node.is_restarting_after(seconds));
     }
     assert!(!node.is_restarting_after(2));
@@ -141,7 +143,7 @@ impl Node {
             is_reached: true,
             ..Senders::default()
         };
-        self.deferral.handle_senders(slot_of(peer), senders);
+        self.deferral.handle_senders(hashed_slot(peer), senders);
     }
 
     fn restarted(mut self) -> Node {
@@ -382,7 +384,7 @@ impl Node {
 
     fn connect_unfinished(&mut self, peer: IpAddr, table: Option<Table>, why: Unfinished) {
         self.connect(peer, table);
-        let senders = self.deferral.slots.get_mut(&slot_of(peer)).unwrap();
+        let senders = self.deferral.slots.get_mut(&hashed_slot(peer)).unwrap();
         senders.unfinished.insert(peer, why);
     }
 }
@@ -401,7 +403,7 @@ fn a_client_that_stays_away_waits_for_a_source_that_was_back_and_is_lost_again()
             node.deferral.adopt_outages(&outages).unwrap();
         }
         node.deferral.handle_loss(PEER, 9 * SECOND, &node.view);
-        (node.deferral).handle_senders(slot_of(PEER), Senders::default());
+        (node.deferral).handle_senders(hashed_slot(PEER), Senders::default());
         node.connect(CLIENT, None);
         assert!(node.withholds_after(20, CLIENT));
         node.connect(PEER, Some(Table::Whole));
@@ -550,7 +552,7 @@ fn routes_wait_for_the_costs_of_a_producer_that_owes_no_end_of_rib() {
         )
         .restarted();
         node.connect(PEER, Some(table));
-        let senders = node.deferral.slots.get_mut(&slot_of(PEER)).unwrap();
+        let senders = node.deferral.slots.get_mut(&hashed_slot(PEER)).unwrap();
         senders.producers.push(Producer {
             address: PEER,
             session: rib::SessionId(1),

@@ -46,6 +46,7 @@ impl Rack {
             version: MapVersion(1),
             nodes: ["a", "b"].map(|name| (NodeId::of(name), node(name))).into(),
             slots: Vec::new(),
+            slot_table: Default::default(),
             shards: Vec::new(),
             vips: Vec::new(),
             preferred_nodes: Default::default(),

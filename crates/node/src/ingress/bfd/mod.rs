@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::{NodeId, Role, slot_of};
+use cluster::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 use wire::{Mac, Udp};
 
@@ -131,7 +131,7 @@ impl Steering {
         };
         if udp.port != wire::PROBE_PORT {
             if let Some(packet) = self.bfd.gate.admit(&udp, view, &vip_port.directory, now) {
-                let owner = view.slot(slot_of(packet.peer)).owner;
+                let owner = view.slot(view.slot_of(packet.peer)).owner;
                 *self.bfd.sent.entry(owner).or_default() += 1;
                 self.bfd.shutdowns.note(packet, owner, now);
                 self.tell(owner, Relayed::Bfd(BfdMessage::FromPeer(packet)), bus, now);
@@ -177,11 +177,14 @@ impl Steering {
                     }
                     _ => return,
                 };
-                bus.tell_slot(slot_of(packet.peer), message);
+                bus.tell_slot(view.slot_of(packet.peer), message);
             }
             BfdMessage::LateAdminDown(packet, age) => {
                 *self.bfd.received.entry(from).or_default() += 1;
-                bus.tell_slot(slot_of(packet.peer), ToSessions::LateAdminDown(packet, age));
+                bus.tell_slot(
+                    view.slot_of(packet.peer),
+                    ToSessions::LateAdminDown(packet, age),
+                );
             }
             BfdMessage::ToPeer(it) => {
                 vip_port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
@@ -235,7 +238,7 @@ impl Steering {
             .shutdowns
             .recent(now)
             .filter_map(|(packet, age, told)| {
-                let owner = view.slot(slot_of(packet.peer)).owner;
+                let owner = view.slot(view.slot_of(packet.peer)).owner;
                 (asker.map_or(owner != told, |it| it == owner)).then_some((owner, packet, age))
             });
         for (owner, packet, age) in Vec::from_iter(due) {

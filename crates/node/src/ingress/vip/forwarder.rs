@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cluster::{Epoch, NodeId, SlotId, slot_of};
+use cluster::{Epoch, NodeId, SlotId, SlotTable};
 use config::{Config, Mode};
 use wire::{Bundler, Frame, Interface, Mac, Packet};
 
@@ -68,6 +68,7 @@ pub struct ForwardingTable {
     pub(super) interface: Interface,
     addresses: Vec<IpAddr>,
     nodes: Vec<Mac>,
+    slot_table: Arc<SlotTable>,
     /// The owner of each slot that another node serves.
     owners: Vec<Option<Mac>>,
     epochs: Vec<Epoch>,
@@ -96,11 +97,17 @@ impl ForwardingTable {
             interface,
             addresses: port.destinations(),
             nodes: view.map.nodes.values().map(|node| Mac(node.mac)).collect(),
+            slot_table: view.map.slot_table.clone(),
             owners: view::all_slots().map(owner_of).collect(),
             epochs: view.map.slots.iter().map(|slot| slot.epoch).collect(),
             bypass,
             config: Some(SharedConfig(view.config.clone())),
         }
+    }
+
+    /// The slot that serves `peer`.
+    pub fn slot_of(&self, peer: IpAddr) -> SlotId {
+        self.slot_table.slot_of(peer)
     }
 
     /// Where the frames of `slot` are forwarded to, if they are.
@@ -182,7 +189,7 @@ impl Forwarder {
         let segment = wire::glance(frame, self.forwarding_table.interface.mac)
             .filter(|segment| self.forwarding_table.addresses.contains(&segment.dst))?;
         let table = &self.forwarding_table;
-        let slot = slot_of(segment.src);
+        let slot = table.slot_of(segment.src);
         let Some(owner) = table
             .owner(slot)
             .filter(|_| !table.bypass.has_peer(segment.src))
@@ -196,16 +203,22 @@ impl Forwarder {
                 self.urgent.push(owner);
             }
             if !(segment.is_reset && table.is_forged_reset(frame)) {
-                (self.replay_buffer).note(segment.src, sequence, segment.is_reset, frame, now);
+                (self.replay_buffer).note(
+                    (slot, segment.src),
+                    sequence,
+                    segment.is_reset,
+                    frame,
+                    now,
+                );
             }
         }
-        self.forward(frame, segment.src);
+        self.forward(frame, slot);
         None
     }
 
     /// Two nodes whose maps differ must not play ping-pong, so a frame is forwarded only once.
-    pub(super) fn forward(&mut self, frame: &[u8], peer: IpAddr) {
-        if let Some(owner) = self.forwarding_table.owner(slot_of(peer))
+    pub(super) fn forward(&mut self, frame: &[u8], slot: SlotId) {
+        if let Some(owner) = self.forwarding_table.owner(slot)
             && !self.forwarding_table.is_from_a_node(frame)
         {
             self.bundler.push(frame, owner);
@@ -263,6 +276,7 @@ mod tests {
             },
             addresses: vec![[192, 0, 2, 2].into()],
             nodes: vec![OURS, OTHER],
+            slot_table: Arc::default(),
             owners: vec![owner; cluster::SLOTS],
             epochs: vec![Epoch(epoch); cluster::SLOTS],
             bypass: Bypass::default(),

@@ -76,7 +76,7 @@ impl VipPort {
     /// It takes no frame until it has followed a view.
     pub(crate) fn new(view: &View, now: Instant) -> VipPort {
         VipPort {
-            directory: Directory::new(view.config.clone()),
+            directory: Directory::new(view),
             has_arrivals: [false; 2],
             rack_peers: RackPeers::default(),
             filter_age_ticks: 0,
@@ -105,7 +105,7 @@ impl VipPort {
         let pinned = &view.config.steering.gateway_macs;
         self.port
             .pin_gateways(|gateway| pinned.get(&gateway).copied().map(Mac));
-        self.directory.configure(&view.config);
+        self.directory.follow(view);
         let vips = view.config.vips().into_iter().zip(&view.map.vips);
         let held = vips.filter(|&(_, &holder)| {
             holder == view.me && view.tenure().is_some() && view.map.cluster_mode.speaks()
@@ -154,7 +154,8 @@ impl VipPort {
         // A shadow may share its interface with the cluster that speaks.
         view.map.cluster_mode.speaks().then_some(())?;
         let peer = inbound.peer();
-        let owner = view.slot(cluster::slot_of(peer)).owner;
+        let slot = view.slot_of(peer);
+        let owner = view.slot(slot).owner;
         let packet = match &inbound {
             Inbound::Tcp(packet) => Some(packet),
             Inbound::TooBig(_) => None,
@@ -174,7 +175,7 @@ impl VipPort {
             packet.filter(|it| is_forwarded && ReplayBuffer::admits(it, &view.config))
         {
             self.forwarder.replay_buffer.note(
-                peer,
+                (slot, peer),
                 segment.seq,
                 segment.flags.contains(tcp::Flags::RST),
                 frame,
@@ -210,7 +211,7 @@ impl VipPort {
         let is_bypassed = table.bypass.covers(owner, peer) && !table.is_from_a_node(frame);
         match (via, mode) {
             (Via::Node, _) => {}
-            (Via::Link, Mode::Link) if !is_bypassed => self.forwarder.forward(frame, peer),
+            (Via::Link, Mode::Link) if !is_bypassed => self.forwarder.forward(frame, slot),
             (Via::Link | Via::Replay, _) => self.carry(frame, peer, owner, view, now),
         }
         None
@@ -232,7 +233,7 @@ impl VipPort {
         {
             return None;
         }
-        let owner = view.slot(cluster::slot_of(peer)).owner;
+        let owner = view.slot(view.slot_of(peer)).owner;
         if owner != view.me {
             if !matches!(via, Via::Node) {
                 self.carry(frame, peer, owner, view, now);
@@ -330,7 +331,7 @@ impl VipPort {
                 .collect(),
             listings: match view.map.cluster_mode.speaks() {
                 true => self.directory.listings.clone(),
-                false => Directory::new(view.config.clone()).listings,
+                false => Directory::new(view).listings,
             },
         }
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Event, Lane, SlotId, Tenure, slot_of};
+use cluster::{Event, Lane, SlotId, Tenure, hashed_slot};
 use config::Config;
 use tcp::{Connection, CookieKey, Flags, Transmit};
 
@@ -95,7 +95,7 @@ impl Bench {
     /// The segment that redeems a cookie under the key that the VIPs have now.
     fn cookie(&mut self, from: SocketAddr) -> Transmit {
         let syn = call(from, self.now).poll_transmit(self.now).unwrap();
-        let listing = &self.vip_port().directory.listings[usize::from(slot_of(from.ip()).0)];
+        let listing = &self.vip_port().directory.listings[usize::from(hashed_slot(from.ip()).0)];
         let key = listing.cookie_key.unwrap();
         let answer = key.answer(&syn.as_segment(&[]), tcp_settings(None, 1500));
         Transmit {
@@ -276,7 +276,7 @@ fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
     };
     let cookie = |bench: &mut Bench, from: SocketAddr| {
         let syn = call(from, bench.now).poll_transmit(bench.now).unwrap();
-        let key = key(bench, slot_of(from.ip()));
+        let key = key(bench, hashed_slot(from.ip()));
         let answer = key.answer(&syn.as_segment(&[]), tcp_settings(None, 1500));
         Transmit {
             flags: Flags::ACK,
@@ -301,7 +301,7 @@ fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
     for slot in [TAGGING_SLOT, SlotId(TAGGING_SLOT.0 + 1)] {
         let bench = &mut Bench::new(true);
         (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
-        let mut hosts = (0..).map(host).filter(|it| slot_of(it.ip()) == slot);
+        let mut hosts = (0..).map(host).filter(|it| hashed_slot(it.ip()) == slot);
         let mut spent = Vec::new();
         for _ in 0..3 {
             let (before, honest) = (key(bench, slot), cookie(bench, hosts.next().unwrap()));
@@ -326,9 +326,9 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
         (0..60).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
         let mut others =
             (0..).map(|it| SocketAddr::from(([10, 9, (it >> 8) as u8, it as u8], 5000)));
-        let other = others.find(|it| slot_of(it.ip()) == SlotId(TAGGING_SLOT.0 + 1));
+        let other = others.find(|it| hashed_slot(it.ip()) == SlotId(TAGGING_SLOT.0 + 1));
         let honest = bench.cookie(other.unwrap());
-        let hosts = (0..).map(host).filter(|it| slot_of(it.ip()) == slot);
+        let hosts = (0..).map(host).filter(|it| hashed_slot(it.ip()) == slot);
         let mut hosts = Vec::from_iter(hosts.take(100));
         // Half a second, in which it calls 2,500 times.
         for port in 0..25 {
@@ -354,7 +354,7 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
 #[test]
 fn nor_does_it_keep_the_peers_of_another_range_out_of_its_slot() {
     let (bench, slot) = (&mut Bench::new(true), SlotId(7));
-    let in_slot = |it: &SocketAddr| slot_of(it.ip()) == slot;
+    let in_slot = |it: &SocketAddr| hashed_slot(it.ip()) == slot;
     let at = |first: u32| (first..).map(|it| SocketAddr::from((it.to_be_bytes(), 5000)));
     (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
     let hosts = Vec::from_iter(at(0x0a10_0000).filter(in_slot).take(4500));
@@ -384,7 +384,7 @@ fn nor_does_it_keep_the_peers_of_another_range_out_of_its_slot() {
 fn a_range_that_keeps_spending_cookies_keeps_no_other_out_and_spends_none_twice() {
     let (bench, slot) = (&mut Bench::new(true), crate::directory::TAGGING_SLOT);
     let at = |first: u32| (first..).map(|it| SocketAddr::from((it.to_be_bytes(), 5000)));
-    let in_slot = |it: &SocketAddr| slot_of(it.ip()) == slot;
+    let in_slot = |it: &SocketAddr| hashed_slot(it.ip()) == slot;
     let (mut hosts, mut others) = (
         at(0x0a10_0000).filter(in_slot),
         at(0x0a09_0000).filter(in_slot),
@@ -457,7 +457,7 @@ fn a_vip_carries_nothing_from_strangers_little_of_a_flood_and_all_of_a_trusted_c
             cookie_key: Some(CookieKey([1; 16])),
             flows: [(Flow::new(SERVICE.parse().unwrap(), host(0)), Trust::Full)].into(),
         };
-        (bench.vip_port().directory).replace(cluster::slot_of(host(0).ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::hashed_slot(host(0).ip()), Arc::new(listing));
         (0..FRAMES).for_each(|number| bench.forge(from(number), flags));
         let (answers, carried) = bench.pass(Duration::ZERO);
         bench.forge(host(1 << 20), flags);
@@ -490,7 +490,7 @@ fn a_peers_own_segments_pass_a_vip_in_a_blind_flood_in_its_name() {
             cookie_key: Some(key),
             flows: BTreeMap::from_iter(trust.map(|it| (Flow::new(service, peer), it))),
         };
-        (bench.vip_port().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::hashed_slot(peer.ip()), Arc::new(listing));
         (0..10_000).for_each(|_| bench.forge(peer, Flags::ACK));
         bench.pass(Duration::ZERO);
         for (seq, ack, passes) in [(1 << 31, 7, false), (1 << 31, ack, true)] {
@@ -510,7 +510,7 @@ fn so_does_the_last_ack_of_a_handshake_that_began_under_the_key_before() {
             cookie_key: Some(CookieKey([number; 16])),
             ..Listing::default()
         };
-        (bench.vip_port().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
+        (bench.vip_port().directory).replace(cluster::hashed_slot(peer.ip()), Arc::new(listing));
     }
     (0..10_000).for_each(|_| bench.forge(peer, Flags::ACK));
     bench.pass(Duration::ZERO);
@@ -532,7 +532,7 @@ fn vip_with_flooded(count: u32) -> Bench {
             Flow::new(SERVICE.parse().unwrap(), peer),
             tcp::RoughPosition::new(0, 0),
         );
-        let listing = listings.entry(cluster::slot_of(peer.ip())).or_default();
+        let listing = listings.entry(cluster::hashed_slot(peer.ip())).or_default();
         listing.flows.insert(flow, Trust::Near(position));
     }
     for (slot, listing) in listings {

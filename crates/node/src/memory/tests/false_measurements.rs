@@ -13,7 +13,7 @@ fn an_eviction_is_repeated_only_in_the_tenure_that_decided_it() {
         let holders = Holders {
             shards: &mut Shards::new(node.view.config.clone(), 0),
             has_read: false,
-            sources: &[(slot_of(PEER), vec![SessionId(1)])].into(),
+            sources: &[(hashed_slot(PEER), vec![SessionId(1)])].into(),
             table: &node.table,
         };
         let mut mesh = Mesh::new(node.view.me, Duration::ZERO);

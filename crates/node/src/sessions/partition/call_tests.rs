@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::{Capabilities, Families, Open};
-use cluster::slot_of;
+use cluster::hashed_slot;
 use config::Config;
 use tcp::{Connection, Flags, Transmit};
 
@@ -161,7 +161,7 @@ impl Call {
 
     /// The slot gets a new owner, which has only what is in the journal.
     fn move_slot(&mut self) {
-        let (slots, slot) = (self.worker.slots(), slot_of(self.peer.local().ip()));
+        let (slots, slot) = (self.worker.slots(), hashed_slot(self.peer.local().ip()));
         let mut copy = slots.owned.remove(slot).unwrap().step_down(self.now);
         copy.follow(
             slot,

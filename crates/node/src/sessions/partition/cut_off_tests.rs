@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bgp::{Attributes, Prefix};
-use cluster::{Event, LogIndex, Request, SlotId, slot_of};
+use cluster::{Event, LogIndex, Request, SlotId, hashed_slot};
 use config::{Config, LocationId, Role};
 use rib::{RouteWriter, SessionId, Source};
 
@@ -41,7 +41,7 @@ fn withdrawal() -> Record {
 }
 
 fn session(worker: &mut Worker, host: u8) -> &mut Session {
-    let all = sessions(worker, slot_of(peer(host)).0);
+    let all = sessions(worker, hashed_slot(peer(host)).0);
     all.by_id(SessionId(host.into())).unwrap()
 }
 
@@ -253,7 +253,7 @@ fn so_it_does_if_the_shards_evict_one_in_every_question_for_seconds() {
         crowd(worker, host);
         now += SECOND;
         let is_waiting = |it: &mut Session| it.has_input() && !it.fsm.has_ended();
-        let (slot, id) = (slot_of(peer(host)).0, SessionId(host.into()));
+        let (slot, id) = (hashed_slot(peer(host)).0, SessionId(host.into()));
         while sessions(worker, slot).by_id(id).is_some_and(is_waiting) {
             assert!(!withdraws(worker, now));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::Family::LinkState;
-use cluster::{NodeId, Request, RestartFinding, RestartReport, SlotId, slot_of};
+use cluster::{NodeId, Request, RestartFinding, RestartReport, SlotId};
 
 use super::Slots;
 use super::owner::Stage;
@@ -67,7 +67,7 @@ impl Slots {
     }
 
     pub(crate) fn handle_source_saved(&mut self, peer: IpAddr, node: NodeId) {
-        if let Some(owner) = self.owned.get_mut(slot_of(peer)) {
+        if let Some(owner) = self.owned.get_mut(self.view.slot_of(peer)) {
             (owner.sessions).for_each_of(peer, |it| it.handle_address_saved(node));
         }
     }

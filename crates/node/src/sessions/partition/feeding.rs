@@ -192,7 +192,7 @@ impl Owner {
             // The session may be gone before the replay is over.
             self.has_merged |= !session.has_refed();
             let fed = turn.feeder.send_routes(slot, session.replica.source());
-            turn.samples.note_parsed(session, fed);
+            turn.samples.note_parsed(slot, session, fed);
             if turn.has_room && !turn.feeder.has_room() {
                 self.reads_first = at + 1;
             }

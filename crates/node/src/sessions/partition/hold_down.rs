@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bgp::{Cease, Notification};
-use cluster::{Epoch, slot_of};
+use cluster::Epoch;
 use config::Config;
 use rib::SessionId;
 use serde::{Deserialize, Serialize};
@@ -158,7 +158,7 @@ impl Slots {
     /// Ends a peer's sessions for what it costs, and holds it down, if this node owns its slot.
     /// A hold-down whose cause persists begins again just before its end.
     pub(crate) fn hold_down(&mut self, peer: IpAddr, reason: &str) {
-        let Some(owner) = self.owned.get_mut(slot_of(peer)) else {
+        let Some(owner) = self.owned.get_mut(self.view.slot_of(peer)) else {
             return;
         };
         if (owner.hold_downs.get(peer)).is_none_or(|hold| hold.left <= REPEAT_INTERVAL)
@@ -177,7 +177,7 @@ impl Slots {
 
     /// Proposes to end a peer's sessions, and to let it connect again.
     pub(crate) fn clear(&mut self, peer: IpAddr, message: &str) -> Option<Clearing> {
-        let owner = self.owned.get_mut(slot_of(peer))?;
+        let owner = self.owned.get_mut(self.view.slot_of(peer))?;
         let is_held = owner.hold_downs.propose_lift(peer);
         let mut sessions = Vec::new();
         for session in owner.sessions.iter_mut().filter(|it| it.address() == peer) {
@@ -201,15 +201,20 @@ impl Slots {
             clearing.sessions.contains(&it.replica.id)
                 && !matches!(it.replica.phase, Phase::Closing(_))
         };
-        self.owned.get(slot_of(clearing.peer)).is_some_and(|owner| {
-            owner.followers.epoch == clearing.epoch
-                && clearing.lifted_in <= Some(owner.journal.applied())
-                && !(&owner.sessions).into_iter().any(is_open)
-        })
+        self.owned
+            .get(self.view.slot_of(clearing.peer))
+            .is_some_and(|owner| {
+                owner.followers.epoch == clearing.epoch
+                    && clearing.lifted_in <= Some(owner.journal.applied())
+                    && !(&owner.sessions).into_iter().any(is_open)
+            })
     }
 
     pub(crate) fn hold_down_of(&self, peer: IpAddr) -> Option<&HoldDown> {
-        self.owned.get(slot_of(peer))?.hold_downs.get(peer)
+        self.owned
+            .get(self.view.slot_of(peer))?
+            .hold_downs
+            .get(peer)
     }
 
     /// Those of the slots that this node owns.

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cluster::{Attempt, SlotId, slot_of};
+use cluster::{Attempt, SlotId};
 use handover::{Message, Parcel, Position, Reply, Result, failed, parse, refused};
 use rand::Rng;
 use rib::{Corrections, LogIndex, RunLabel, SessionId};
@@ -84,8 +84,10 @@ impl Slots {
             .map(|it| &it.replica)
             .filter(|it| !stays(it))
         {
-            (batches.entry(slot_of(replica.peer())).or_default())
-                .push((replica.id, Record::Closed));
+            (batches
+                .entry(self.view.slot_of(replica.peer()))
+                .or_default())
+            .push((replica.id, Record::Closed));
         }
     }
 
@@ -103,7 +105,10 @@ impl Slots {
         let is_live = |id: SessionId| live.binary_search(&id.0).is_ok();
         self.close_unless(|it| is_live(it.source()), &mut batches);
         for piece in pieces {
-            let (slot, id) = (slot_of(parse(&piece.peer)?), SessionId(piece.stream));
+            let (slot, id) = (
+                self.view.slot_of(parse(&piece.peer)?),
+                SessionId(piece.stream),
+            );
             let Some(owner) = self.owned.get(slot).filter(|_| is_live(id)) else {
                 continue;
             };
@@ -190,8 +195,10 @@ impl Slots {
             // The routes must be there before the record that says which of them are stale.
             let mut records = Vec::from_iter(replica.to_records());
             records.splice(1..1, mirror.map(Record::Inherited));
-            (batches.entry(slot_of(replica.peer())).or_default())
-                .extend(records.into_iter().map(|it| (id, it)));
+            (batches
+                .entry(self.view.slot_of(replica.peer()))
+                .or_default())
+            .extend(records.into_iter().map(|it| (id, it)));
             inherited.extend(mirror);
         }
         self.close_unless(|it| inherited.contains(&it.id), &mut batches);
@@ -211,7 +218,7 @@ impl Slots {
     }
 
     fn owner_of(&self, peer: IpAddr) -> Result<&Owner> {
-        (self.owned.get(slot_of(peer)))
+        (self.owned.get(self.view.slot_of(peer)))
             .ok_or_else(|| failed(format!("{peer} has moved to another node")))
     }
 

@@ -1,9 +1,10 @@
 //! What the slots are told: new maps, packets, and the messages of other stages.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
-use cluster::{Epoch, Holder, NodeId, Role, SlotId, slot_of};
+use cluster::{Epoch, Holder, NodeId, Role, SlotId};
 use wire::{Inbound, Packet};
 
 use super::copy::{ReplicaRole, SlotReplica};
@@ -21,11 +22,11 @@ impl Slots {
     /// Brings every slot in line with the map. Returns those that have moved, and not to this node.
     pub(in crate::sessions) fn follow(&mut self, view: &View, now: Instant) -> Vec<SlotId> {
         let old = std::mem::replace(&mut self.view, view.clone());
-        if !std::sync::Arc::ptr_eq(&view.config, &old.config) {
-            self.active_peers = ticks::active_peers(&view.config);
+        if !Arc::ptr_eq(&view.config, &old.config) || view.map.slot_table != old.map.slot_table {
+            self.active_peers = ticks::active_peers(view);
         }
         self.review_all();
-        self.directory.configure(&view.config);
+        self.directory.follow(view);
         self.links.seen = view.map.version;
         self.feeder.follow(view);
         self.deferral.follow(&old, view);
@@ -145,7 +146,7 @@ impl Slots {
         if matches!(&inbound, Inbound::Tcp(it) if it.segment.flags.contains(tcp::Flags::SYN)) {
             self.keep_bfd_up(peer, now);
         }
-        let Some(owner) = self.owned.get_mut(slot_of(peer)) else {
+        let Some(owner) = self.owned.get_mut(self.view.slot_of(peer)) else {
             if self.view.config.peer(peer).is_none() {
                 self.refusals.count(Refusal::Stranger, peer, now);
             }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::{Role, slot_of};
+use cluster::Role;
 
 use super::Slots;
 use crate::peer_bfd::{BfdPacket, Listening, Scope, discriminator};
@@ -63,7 +63,7 @@ impl Slots {
         let is_up = |it: &Session| it.replica.bfd_patience().is_some();
         Some(now) < self.former_lease_end
             && bfd::Packet::parse(&arrived.bytes).is_some_and(begins)
-            && (self.owned.get_mut(slot_of(arrived.peer)))
+            && (self.owned.get_mut(self.view.slot_of(arrived.peer)))
                 .is_none_or(|it| it.sessions.find(arrived.peer, is_up).is_none())
     }
 
@@ -74,7 +74,7 @@ impl Slots {
         let (peer, key) = (arrived.peer, self.view.map.bfd_key);
         let (Some(packet), Some(owner)) = (
             bfd::Packet::parse(&arrived.bytes),
-            self.owned.get_mut(slot_of(peer)),
+            self.owned.get_mut(self.view.slot_of(peer)),
         ) else {
             return;
         };
@@ -137,7 +137,7 @@ impl Slots {
     }
 
     fn with_bfd(&mut self, peer: IpAddr, act: impl FnOnce(&mut Session, &mut Vec<Outbound>)) {
-        if let Some(owner) = self.owned.get_mut(slot_of(peer))
+        if let Some(owner) = self.owned.get_mut(self.view.slot_of(peer))
             && let Some(at) = owner.sessions.find(peer, |it| it.fsm.is_routing())
         {
             act(&mut owner.sessions[at], &mut self.output.packets);

@@ -73,7 +73,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{Request, SlotId, slot_of};
+use cluster::{Request, SlotId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rib::SessionId;
@@ -175,7 +175,7 @@ impl Served for Slots {
     }
 
     fn session(&self, peer: IpAddr, id: SessionId) -> Option<&Session> {
-        let sessions = &self.owned.get(slot_of(peer))?.sessions;
+        let sessions = &self.owned.get(self.view.slot_of(peer))?.sessions;
         sessions.get(sessions.position(id)?)
     }
 }
@@ -190,8 +190,8 @@ impl Slots {
             mtu,
             owned: BySlot::default(),
             copies: BySlot::default(),
-            directory: Directory::new(view.config.clone()),
-            active_peers: ticks::active_peers(&view.config),
+            directory: Directory::new(view),
+            active_peers: ticks::active_peers(view),
             rng: StdRng::seed_from_u64(seed),
             last_tick: now,
             wakes_all: false,

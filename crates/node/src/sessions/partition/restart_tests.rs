@@ -285,7 +285,7 @@ fn a_limit_that_falls_during_a_replay_is_held_against_the_routes_at_its_end() {
         let mut replica = taken_over(input, now).replica;
         replica.apply(Record::Fed(fed));
         replica.follow_guarded(&mut Default::default(), usize::MAX);
-        let (slots, slot) = (worker.slots(), cluster::slot_of(replica.peer()));
+        let (slots, slot) = (worker.slots(), cluster::hashed_slot(replica.peer()));
         slots.insert(Session::resume(replica, &slots.view.config, 1500, now));
         slots.owned.get_mut(slot).unwrap().stage = super::owner::Stage::Replaying;
         change(slots, "max_prefixes = 1", now);
@@ -300,7 +300,7 @@ fn a_limit_that_falls_at_any_step_of_a_takeover_applies() {
         let now = Instant::now();
         let mut worker = lone_node(now);
         let session = taken_over([announcement(1), announcement(2)].concat(), now);
-        let (slots, slot) = (worker.slots(), cluster::slot_of(session.address()));
+        let (slots, slot) = (worker.slots(), cluster::hashed_slot(session.address()));
         slots.insert(session);
         slots.owned.get_mut(slot).unwrap().stage = super::owner::Stage::Replaying;
         for step in 0..10 {
@@ -339,7 +339,7 @@ fn a_new_owner_lists_no_sessions_until_those_that_a_change_ends_have_ended() {
         let now = Instant::now();
         let mut worker = super::tests::lone_node_with(&CONFIG.replace(was, is), now);
         let replica = taken_over(Vec::new(), now).replica;
-        let (slots, slot) = (worker.slots(), cluster::slot_of(replica.peer()));
+        let (slots, slot) = (worker.slots(), cluster::hashed_slot(replica.peer()));
         slots.insert(Session::resume(replica, &slots.view.config, 1500, now));
         let owner = slots.owned.get_mut(slot).unwrap();
         (owner.stage, owner.told_sources) = (super::owner::Stage::Replaying, None);

@@ -22,7 +22,7 @@ use crate::{Setup, Worker};
 impl super::Slots {
     /// Puts a session straight into the slot of its peer.
     pub(crate) fn insert(&mut self, session: Session) {
-        let owner = self.owned.get_mut(cluster::slot_of(session.address()));
+        let owner = self.owned.get_mut(cluster::hashed_slot(session.address()));
         let owner = owner.unwrap();
         owner.sessions.push(session);
         owner.sources_changed = true;
@@ -204,7 +204,7 @@ fn a_peer_that_flaps_in_a_crowded_slot_does_not_have_the_whole_slot_listed_each_
         slots.insert(numbered(number, now));
         let owner = slots
             .owned
-            .get_mut(cluster::slot_of(origin.tcp.remote.ip()));
+            .get_mut(cluster::hashed_slot(origin.tcp.remote.ip()));
         let owner = owner.unwrap();
         owner.sessions.take(rib::SessionId(number - 1));
         owner.listing_changed = true;

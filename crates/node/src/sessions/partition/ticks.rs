@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{SlotId, slot_of};
-use config::Config;
+use cluster::SlotId;
 
 use super::Slots;
 use super::copy::SlotReplica;
 use crate::clock::Tick;
 use crate::sessions::session::{Event, Replica};
+use crate::view::View;
 
 /// With more sessions a group is crowded. A tick that visits so many takes a few milliseconds.
 const CROWD: usize = 512;
@@ -25,10 +25,10 @@ const OVERLOAD: usize = 2048;
 const TICKS_PER_CENSUS: u32 = 5;
 
 /// The peers to which we open a connection ourselves.
-pub(super) fn active_peers(config: &Config) -> BTreeMap<SlotId, Vec<IpAddr>> {
+pub(super) fn active_peers(view: &View) -> BTreeMap<SlotId, Vec<IpAddr>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (peer, _) in config.active_peers() {
-        all.entry(slot_of(peer)).or_default().push(peer);
+    for (peer, _) in view.config.active_peers() {
+        all.entry(view.slot_of(peer)).or_default().push(peer);
     }
     all
 }

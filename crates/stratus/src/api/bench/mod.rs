@@ -154,6 +154,7 @@ impl Bench {
             doubts_id: false,
             is_standalone: config.is_standalone,
             settings: node::settings(&config),
+            first_slots: node::first_slots,
             disk: self.machines[n].disk.clone(),
             called_within: Default::default(),
         };

@@ -126,7 +126,7 @@ impl Bench {
     /// The owner of the peer's session, and then its standbys.
     pub(in crate::api) fn copies(&self) -> Vec<usize> {
         let map = self.status(self.alive().next().unwrap()).map.unwrap();
-        let slot = map.slot(::cluster::slot_of(PEER)).unwrap();
+        let slot = map.slot(map.slot_of(PEER)).unwrap();
         let nodes = std::iter::once(slot.owner).chain(slot.standbys.iter().map(|it| it.node));
         let number = |node| (0..self.machines.len()).find(|&n| id(n) == node);
         nodes.filter_map(number).collect()

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bmp::{Comparison, Ending, Monitor, Read, SessionNews, Table};
-use cluster::{Map, NodeId, SlotId, slot_of};
+use cluster::{Map, NodeId, SlotId};
 use futures_util::future::join_all;
 use node::Threads;
 use rib::inspect::{Excerpt, Importer, Keys, destination};
@@ -139,7 +139,7 @@ impl<'a> Follower<'a> {
         for (answer, node) in join_all(asked).await.into_iter().zip(nodes) {
             let (mut news, mut slots) = answer.unwrap_or_default();
             slots.retain(|&slot| owns(map, node, slot));
-            news.retain(|it| slots.contains(&slot_of(it.peer)));
+            news.retain(|it| slots.contains(&map.slot_of(it.peer)));
             sessions.extend(
                 news.into_iter()
                     .map(|it| (Table::Peer(it.peer, it.session), it)),
@@ -148,7 +148,7 @@ impl<'a> Follower<'a> {
         }
         let ended = BTreeMap::from_iter(known.into_keys().filter_map(|table| match table {
             Table::Peer(peer, id)
-                if accounted.contains(&slot_of(peer)) && !sessions.contains_key(&table) =>
+                if accounted.contains(&map.slot_of(peer)) && !sessions.contains_key(&table) =>
             {
                 Some((id, table))
             }
@@ -264,6 +264,6 @@ impl<'a> Follower<'a> {
 fn holder(api: &Api, map: &Map, table: Table) -> Option<NodeId> {
     match table {
         Table::LocRib => Some(NodeId::of(&api.handle.name)),
-        Table::Peer(peer, _) => Some(map.slot(slot_of(peer))?.owner),
+        Table::Peer(peer, _) => Some(map.slot(map.slot_of(peer))?.owner),
     }
 }

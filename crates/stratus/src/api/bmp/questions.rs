@@ -71,11 +71,11 @@ pub(super) async fn read(
     reads: Vec<Read>,
     limits: Window,
 ) -> Result<Vec<(Read, Excerpt)>, NoAnswer> {
-    let mut parts = BTreeMap::<usize, Vec<_>>::new();
+    let (mut parts, group_of) = (BTreeMap::<usize, Vec<_>>::new(), handle.groups().await?);
     for read in reads {
         let thread = match read.table {
             Table::LocRib => Threads::LOG,
-            Table::Peer(peer, _) => handle.thread_of(peer),
+            Table::Peer(peer, _) => handle.threads.of_group(group_of(peer)),
         };
         parts.entry(thread).or_default().push(read);
     }

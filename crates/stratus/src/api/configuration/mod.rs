@@ -107,8 +107,13 @@ impl Api {
         let time_s = entry.time_s;
         let (settings, revision, last_edit) =
             old.successor((new, &diff.changes), terms, entry, authorship);
+        let in_force = self.handle.status().await?.map;
+        let in_force = in_force
+            .map(|map| map.slot_table.clone())
+            .unwrap_or_default();
         let mut change = Change::Configure {
             settings,
+            slots: node::plan_slots(new, &in_force),
             replaces_version: old.version,
         };
         if let Terms::Usual { start_together, .. } = terms {

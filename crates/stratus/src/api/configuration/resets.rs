@@ -85,7 +85,8 @@ impl Api {
         loop {
             let map = self.view().await?.map;
             let poll = self.ask_all(&map, Question::PeersOfSlots).await;
-            (poll.answers.into_iter()).for_each(|(_, (peers, slots))| tally.add(peers, slots));
+            (poll.answers.into_iter())
+                .for_each(|(_, (peers, slots))| tally.add(peers, slots, &map.slot_table));
             if let Some(peers) = tally.take_if_complete() {
                 return Ok(peers);
             }

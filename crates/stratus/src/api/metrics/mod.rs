@@ -119,7 +119,7 @@ fn redundancy(text: &mut Text, redundancy: &Redundancy) {
 fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
     let wanted = WANTED_COPIES.min(map.settings.nodes.len());
     let connected = peers.iter().filter(|peer| peer.session.is_some());
-    let slots = connected.filter_map(|peer| map.slot(cluster::slot_of(peer.address)));
+    let slots = connected.filter_map(|peer| map.slot(map.slot_of(peer.address)));
     let short = slots.filter(|slot| 1 + slot.standbys.len() < wanted).count();
     let share = control::nodes::node(map, me);
     text.table(&[

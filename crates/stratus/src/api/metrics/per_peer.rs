@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use cluster::{Map, NodeId, SlotId, slot_of};
+use cluster::{Map, NodeId, SlotId};
 use node::observe::{PeerInfo, SessionInfo};
 
 use super::Text;
@@ -35,12 +35,12 @@ impl Api {
         let (config, me) = (&self.running(map)?.config, NodeId::of(&self.handle.name));
         let mut all = BTreeMap::new();
         for address in self.expected_peers(config) {
-            if known_slots.contains(&slot_of(address)) {
+            if known_slots.contains(&map.slot_of(address)) {
                 all.insert(address, PeerInfo::idle(address));
             }
         }
         all.extend(connected.into_iter().map(|it| (it.address, it)));
-        all.retain(|&address, _| owns(map, me, slot_of(address)));
+        all.retain(|&address, _| owns(map, me, map.slot_of(address)));
         let describe = |(address, info)| peers::describe(self, map, config, address, Some(info));
         let mut peers = all
             .into_iter()

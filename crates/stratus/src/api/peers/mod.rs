@@ -27,7 +27,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
         .await;
     let (slots, silent_nodes) = (poll.known_slots(&map), poll.lacking(&map));
     api.catch_up_on_events(&map).await?;
-    let is_known = |address| slots.contains(&cluster::slot_of(address));
+    let is_known = |address| slots.contains(&map.slot_of(address));
 
     let mut known = BTreeMap::new();
     for address in api.expected_peers(config) {
@@ -35,7 +35,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     }
     for (node, (peers, _)) in poll.answers {
         let counts = |info: &PeerInfo| match is_known(info.address) {
-            true => owns(&map, node, cluster::slot_of(info.address)),
+            true => owns(&map, node, map.slot_of(info.address)),
             false => info.session.is_some(),
         };
         let reported = peers.into_iter().filter(counts);
@@ -133,7 +133,7 @@ pub(super) async fn clear(
 }
 
 fn slot(map: &Map, address: IpAddr) -> Result<&cluster::Slot, Failure> {
-    let slot = map.slot(cluster::slot_of(address));
+    let slot = map.slot(map.slot_of(address));
     slot.ok_or_else(|| Failure::unavailable("peers have not been placed yet"))
 }
 

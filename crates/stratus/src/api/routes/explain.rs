@@ -177,7 +177,7 @@ impl Api {
         let (poll, mut offers) = (poll.await, Vec::new());
         let silent_nodes = BTreeSet::from_iter(poll.lacking(map));
         for (node, (all, _)) in poll.answers {
-            let is_own = |(.., it): &Offer| owns(map, node, cluster::slot_of(it.from));
+            let is_own = |(.., it): &Offer| owns(map, node, map.slot_of(it.from));
             offers.extend(all.into_iter().filter(is_own));
         }
         let all = accepted.iter().map(|it| &it.route);

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bgp::Key;
-use cluster::{Map, NodeId, SLOTS, SlotId, slot_of};
+use cluster::{Map, NodeId, SLOTS, SlotId};
 use futures_util::future::{join_all, try_join_all};
 use node::Threads;
 use rib::SHARDS;
@@ -160,7 +160,10 @@ impl Api {
         let (mut left, mut peer) = (Vec::from_iter((0..SLOTS as u16).map(SlotId)), None);
         match whose {
             Whose::All => {}
-            Whose::Peer(address) => (left, peer) = (vec![slot_of(address)], Some(address)),
+            Whose::Peer(address) => {
+                let slot = self.view_again().await?.map.slot_of(address);
+                (left, peer) = (vec![slot], Some(address));
+            }
             Whose::Own => {
                 let (map, me) = (self.view_again().await?.map, NodeId::of(&self.handle.name));
                 left.retain(|&slot| owns(&map, me, slot));

@@ -115,7 +115,7 @@ fn samples() -> String {
         routes.take(),
         batch.take(),
         postcard::to_stdvec(&(prefixes, key, event)).unwrap(),
-        cluster::slot_of(source),
+        cluster::hashed_slot(source),
         cluster::NodeId::of("n0").0,
         config.session_fingerprint(source),
         config.import_fingerprint(),

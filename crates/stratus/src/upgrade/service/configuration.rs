@@ -42,6 +42,7 @@ impl Service {
         submit(
             &self.handle,
             Change::Configure {
+                slots: node::first_slots(&settings.text),
                 settings,
                 replaces_version: map.settings_version,
             },

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use cluster::{ClusterMode, NodeId, slot_of};
+use cluster::{ClusterMode, NodeId};
 use handover::{Backlog, Peers, Reply, Result, failed, parse, refused};
 use wire::Mac;
 
@@ -64,7 +64,7 @@ impl Service {
         let ((map, _), me) = (self.view().await?, NodeId::of(&self.handle.name));
         let mut own = Vec::new();
         for it in all {
-            if (map.slot(slot_of(parse(&it.peer)?))).is_some_and(|slot| slot.involves(me)) {
+            if (map.slot(map.slot_of(parse(&it.peer)?))).is_some_and(|slot| slot.involves(me)) {
                 own.push((it.bytes, it.peer.as_str()));
             }
         }

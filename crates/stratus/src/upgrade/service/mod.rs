@@ -233,20 +233,15 @@ impl Service {
     }
 
     /// Those of `all` that are for a group of sessions.
-    fn part_for<T: Clone>(
+    async fn part_for<T: Clone>(
         &self,
         group: usize,
         all: &[T],
         peer: impl Fn(&T) -> &str,
     ) -> Result<Vec<T>> {
-        let mut part = Vec::new();
+        let (mut part, group_of) = (Vec::new(), self.handle.groups().await.map_err(failed)?);
         for item in all {
-            if self
-                .handle
-                .threads
-                .group_of(cluster::slot_of(handover::parse(peer(item))?))
-                == group
-            {
+            if group_of(handover::parse(peer(item))?) == group {
                 part.push(item.clone());
             }
         }

@@ -71,7 +71,7 @@ impl Service {
         live.sort_unstable();
         let (request, live) = ((self.attempt, self.serial), Arc::new(live));
         self.on_groups(async |group| {
-            let mut left = self.part_for(group, &pieces, |it| &it.peer)?;
+            let mut left = self.part_for(group, &pieces, |it| &it.peer).await?;
             loop {
                 let (live, mut bytes) = (live.clone(), 0);
                 let fits = |it: &&handover::Piece| {
@@ -124,7 +124,7 @@ impl Service {
                 None => 0,
             };
             let owner = map
-                .slot(cluster::slot_of(parse(&peer.address)?))
+                .slot(map.slot_of(parse(&peer.address)?))
                 .and_then(|it| map.nodes.get(&it.owner));
             let node = owner.map(|it| it.name.clone()).unwrap_or_default();
             reply.locations.push(Location { node, class });

@@ -103,8 +103,8 @@ impl Service {
         );
         let parts = self.on_groups(async |group| {
             let part = Adopt {
-                sessions: self.part_for(group, &all.sessions, |it| &it.peer)?,
-                hold_downs: self.part_for(group, &all.hold_downs, |it| &it.peer)?,
+                sessions: self.part_for(group, &all.sessions, |it| &it.peer).await?,
+                hold_downs: self.part_for(group, &all.hold_downs, |it| &it.peer).await?,
                 index: all.index,
                 configuration_version: all.configuration_version,
                 corrections: Vec::new(),

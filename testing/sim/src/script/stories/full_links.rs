@@ -37,9 +37,9 @@ fn share_slot(plan: &mut Plan, peer: usize, with: usize) {
     let first = plan.peers[with].address;
     let later = (first.to_bits()..).map(Ipv4Addr::from_bits);
     let mut alike =
-        later.filter(|&it| cluster::slot_of(it.into()) == cluster::slot_of(first.into()));
+        later.filter(|&it| cluster::hashed_slot(it.into()) == cluster::hashed_slot(first.into()));
     plan.peers[peer].address = alike.nth(peer).expect("there are more addresses");
-    let [one, other] = [peer, with].map(|it| cluster::slot_of(plan.peers[it].end()));
+    let [one, other] = [peer, with].map(|it| cluster::hashed_slot(plan.peers[it].end()));
     assert_eq!(one, other);
 }
 
@@ -111,7 +111,7 @@ fn a_far_node_gets_its_copies_during_a_flood() {
         let due = script.world.now + seconds(15);
         let has_copy = |script: &Script| {
             let (world, node) = (&script.world, &script.world.machines[restarted]);
-            let slot = cluster::slot_of(world.plan.peers[FLOODER].end());
+            let slot = cluster::hashed_slot(world.plan.peers[FLOODER].end());
             let map = node.map(world.now);
             map.is_some_and(|map| {
                 map.slots[usize::from(slot.0)]

@@ -1,7 +1,5 @@
 //! All three copies of a slot are paused, and return before it is given up.
 
-use cluster::slot_of;
-
 use super::tell;
 use crate::{
     check::{Verdict, require},
@@ -33,7 +31,7 @@ impl Script {
         require!(is_alone, "the story", "peers share an owner: {owners:?}");
         let map = self.world.machines[0].map(self.world.now);
         let map = map.expect("a settled cluster");
-        let slot = map.slot(slot_of(self.world.plan.peers[peer].end()));
+        let slot = map.slot(map.slot_of(self.world.plan.peers[peer].end()));
         let number = |node| self.world.node_of(node).expect("a node");
         let copies: Vec<usize> = slot.expect("a slot").copies().map(number).collect();
         for &node in &copies {

@@ -24,7 +24,7 @@ fn a_shard_that_takes_nothing_closes_the_window_of_a_peer_that_floods_it() {
         |script| {
             let world = &script.world;
             let map = world.machines[0].map(world.now).expect("a settled cluster");
-            let slot = cluster::slot_of(world.plan.peers[SOURCE].end());
+            let slot = cluster::hashed_slot(world.plan.peers[SOURCE].end());
             let copies = Vec::from_iter(map.slot(slot).expect("a slot").copies());
             // Nothing else may wait for the node that is to be stuck.
             let mut choices = world.plan.prefixes.iter().filter_map(|&prefix| {

@@ -1,6 +1,6 @@
 //! A node stands still under churn, for long enough to be suspended.
 
-use cluster::{Map, Role, slot_of};
+use cluster::{Map, Role};
 
 use super::tell;
 use crate::{
@@ -18,7 +18,7 @@ impl Script {
     fn copies(&self, witness: usize) -> Vec<usize> {
         let world = &self.world;
         let map = world.machines[witness].map(world.now).expect("it runs");
-        let slot = map.slot(slot_of(world.plan.peers[SOURCE].end()));
+        let slot = map.slot(map.slot_of(world.plan.peers[SOURCE].end()));
         let copies = slot.into_iter().flat_map(|slot| slot.copies());
         copies.filter_map(|id| world.node_of(id)).collect()
     }
@@ -108,7 +108,7 @@ fn a_chain_of_cuts_that_begins_towards_the_leader_leaves_a_whole_copy() {
             let (leader, world) = (script.leader(), &script.world);
             let map = world.machines[leader].map(world.now).expect("it runs");
             let with_leader = world.plan.peers.iter().find_map(|peer| {
-                let slot = slot_of(peer.end());
+                let slot = cluster::hashed_slot(peer.end());
                 let copies = map.slot(slot)?.copies().filter_map(|id| world.node_of(id));
                 let others = Vec::from_iter(copies.filter(|&it| it != leader));
                 Some((slot, <[usize; 2]>::try_from(others).ok()?))

@@ -56,7 +56,7 @@ fn after_a_change(ending: (&str, &str)) -> [Option<IpAddr>; 2] {
     session(worker, 1).replica.apply(routes(&both, false));
     run(worker, 30);
 
-    let all = sessions(worker, slot_of(peer(2)).0);
+    let all = sessions(worker, hashed_slot(peer(2)).0);
     assert!(all.by_id(SessionId(2)).is_none_or(|it| it.fsm.has_ended()));
     let table = worker.loc_rib();
     both.map(|prefix| Some(table.read().get(prefix)?.best()?.source))

@@ -1,0 +1,1 @@
+# Placing sessions by update group
