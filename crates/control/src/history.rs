@@ -4,19 +4,23 @@
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::Settings;
-use config::Config;
+use config::{Config, NodeAddress};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::authorship::Edits;
+use crate::splice::Splice;
 
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
 const KEPT_BYTES: usize = 4 << 20;
+/// Texts beyond so many bytes are saved as splices, though never the one just replaced. Every change
+/// sends the history through the log and writes it twice to each disk.
+const WHOLE_BYTES: usize = 256 << 10;
 /// Enough for the largest cluster to be replaced four times.
 const KEPT_FORMER_NODES: usize = 64;
 /// Beyond so many held peers, those that have been enabled again are forgotten.
@@ -96,9 +100,12 @@ pub struct History {
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     repeats: Vec<(usize, Revision)>,
+    /// The oldest, each with what makes its text from the last one before it in the list. An earlier release drops them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    spliced: Vec<(Revision, Option<Splice>)>,
     /// The nodes that have been removed, or have left an address, the newest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    former: Vec<(String, SocketAddr)>,
+    former: Vec<(String, NodeAddress)>,
     /// An earlier release drops this, and may have dropped those too.
     has_all_former: bool,
     /// Who changed which settings.
@@ -119,6 +126,12 @@ impl History {
         });
         for (at, revision) in std::mem::take(&mut this.repeats) {
             (this.earlier).insert(at.min(this.earlier.len()), (revision, String::new()));
+        }
+        for (revision, splice) in std::mem::take(&mut this.spliced) {
+            let later = this.earlier.iter().rfind(|it| !it.1.is_empty());
+            let text = splice.map_or(Some(String::new()), |it| it.apply(&later?.1));
+            let Some(text) = text else { break };
+            this.earlier.push_back((revision, text));
         }
         for (it, _) in this
             .earlier
@@ -152,6 +165,19 @@ impl History {
 
     /// The text that the log and the disks hold.
     pub fn encode(mut self) -> String {
+        let mut bytes = 0;
+        let is_whole = |(_, text): &&(Revision, String)| {
+            let is_first = bytes == 0;
+            bytes += text.len();
+            is_first || bytes <= WHOLE_BYTES
+        };
+        let oldest = (self.earlier).split_off(self.earlier.iter().take_while(is_whole).count());
+        let mut whole = self.earlier.iter().map(|it| it.1.as_str());
+        let mut later = whole.rfind(|it| !it.is_empty()).unwrap_or_default();
+        for (revision, text) in &oldest {
+            let splice = || Splice::between(std::mem::replace(&mut later, text), text);
+            (self.spliced).push((revision.clone(), (!text.is_empty()).then(splice)));
+        }
         let repeats = (0..).zip(&self.earlier).filter(|(_, it)| it.1.is_empty());
         self.repeats = Vec::from_iter(repeats.map(|(at, it)| (at, it.0.clone())));
         self.earlier.retain(|(_, text)| !text.is_empty());
@@ -179,6 +205,7 @@ impl History {
             id: Some(self.id(version).unwrap_or(entry.random[1])),
             earlier,
             repeats: Vec::new(),
+            spliced: Vec::new(),
             former: self.former.clone(),
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
@@ -223,14 +250,20 @@ impl History {
 
     /// Notes the nodes that a change removes or moves, or brings back. A name that is used again elsewhere leaves its old machine behind.
     pub fn note_nodes(&mut self, old: &Config, new: &Config) {
-        let before = old.nodes.iter().map(|it| (it.name.clone(), it.address));
+        let before = old
+            .nodes
+            .iter()
+            .map(|it| (it.name.clone(), it.address.clone()));
         self.former.splice(..0, before);
-        let present = new.nodes.iter().map(|it| (it.name.clone(), it.address));
+        let present = new
+            .nodes
+            .iter()
+            .map(|it| (it.name.clone(), it.address.clone()));
         self.complete_former(present.collect());
     }
 
     /// Takes out the `present` nodes, and adds from the earlier texts what an earlier release may have dropped.
-    fn complete_former(&mut self, mut present: BTreeSet<(String, SocketAddr)>) {
+    fn complete_former(&mut self, mut present: BTreeSet<(String, NodeAddress)>) {
         if !std::mem::replace(&mut self.has_all_former, true) {
             let texts = self.earlier.iter().map(|(_, text)| text.as_str());
             (self.former).extend(texts.filter_map(config::nodes_of).flatten());
@@ -363,11 +396,11 @@ pub fn history_id(settings: &Settings) -> Option<u32> {
 }
 
 /// The names and addresses of the nodes that were removed before these settings.
-pub fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
+pub fn former_nodes(settings: &Settings) -> Vec<(String, NodeAddress)> {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Part {
-        former: Vec<(String, SocketAddr)>,
+        former: Vec<(String, NodeAddress)>,
         has_all_former: bool,
     }
     let part: Part = serde_json::from_str(&settings.history).unwrap_or_default();
@@ -492,6 +525,29 @@ mod tests {
     }
 
     #[test]
+    fn long_texts_that_differ_little_are_saved_about_once() {
+        let text = |version: u64| format!("{0}{version}{0}", "é".repeat(WHOLE_BYTES / 4));
+        let mut history = History::decode("");
+        for version in 1..=12 {
+            history = match version % 3 {
+                0 => history.after_repeat(version, Entry::at(0)),
+                _ => history.after(version, &text(version), Entry::at(0)),
+            };
+            let saved = history.encode();
+            assert!(saved.len() < WHOLE_BYTES * 11 / 10);
+            history = History::decode(&saved);
+        }
+        let in_force = text(13);
+        for version in 1..=12 {
+            let wanted = text(version + u64::from(version % 3 == 0));
+            assert!(
+                history.text(version, &in_force) == Some(&wanted),
+                "{version}"
+            );
+        }
+    }
+
+    #[test]
     fn it_names_the_nodes_that_were_removed_and_not_added_again() {
         let config = |nodes| Config::parse(&crate::file(nodes)).unwrap();
         let (mut history, mut names) = (History::decode(""), Vec::new());
@@ -555,9 +611,15 @@ mod tests {
             [&text, &text.replace("10.0.0.2", "10.0.9.2")].map(|it| Config::parse(it).unwrap());
         let mut history = History::decode("");
         history.note_nodes(&old, &new);
-        assert_eq!(history.former, [("n2".into(), old.nodes[2].address)]);
+        assert_eq!(
+            history.former,
+            [("n2".into(), old.nodes[2].address.clone())]
+        );
         history.note_nodes(&new, &old);
-        assert_eq!(history.former, [("n2".into(), new.nodes[2].address)]);
+        assert_eq!(
+            history.former,
+            [("n2".into(), new.nodes[2].address.clone())]
+        );
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use cluster::{SLOTS, SlotId, slot_of};
+use cluster::{SLOTS, SlotId, SlotTable};
 use config::{Config, Diff, Reset};
 use ipnet::IpNet;
 use node::observe::{PeerInfo, Received, Stats};
@@ -80,9 +80,9 @@ impl Tally {
     }
 
     /// Takes one node's peers, and the slots of which those are all.
-    pub fn add(&mut self, mut peers: Vec<PeerInfo>, mut slots: Vec<SlotId>) {
+    pub fn add(&mut self, mut peers: Vec<PeerInfo>, mut slots: Vec<SlotId>, table: &SlotTable) {
         slots.retain(|&slot| self.slots.insert(slot));
-        peers.retain(|peer| slots.contains(&slot_of(peer.address)));
+        peers.retain(|peer| slots.contains(&table.slot_of(peer.address)));
         self.peers.extend(peers);
     }
 }
@@ -97,6 +97,17 @@ pub fn note_idle(diff: &mut Diff, sessions: &BTreeSet<IpAddr>) {
     };
     let listed = diff.resets.iter().map(|it| it.peers);
     diff.without_session = listed.filter(is_idle).collect();
+}
+
+/// The sessions among these `peers` that a change of peers' entries ends, in order of address.
+pub fn ended_sessions([old, new]: [&Config; 2], peers: &[PeerInfo]) -> Vec<IpAddr> {
+    let ends = |peer: &&PeerInfo| {
+        let [before, after] = [old, new].map(|it| it.session_fingerprint(peer.address));
+        let is_open = (peer.session.as_ref()).is_some_and(|it| it.state != "closing");
+        is_open && before.is_some() && before != after || unfit(old, new, peer).is_some()
+    };
+    let ended = BTreeSet::from_iter(peers.iter().filter(ends).map(|it| it.address));
+    Vec::from_iter(ended)
 }
 
 /// The difference for a change that cannot wait for the owners of the sessions.
@@ -195,9 +206,10 @@ mod tests {
     fn a_session_counts_once_and_only_from_an_owner_that_knows_its_whole_slot() {
         let address = [192, 0, 2, 1].into();
         let (mut tally, peers) = (Tally::default(), || vec![PeerInfo::idle(address)]);
-        tally.add(peers(), Vec::new());
+        let table = SlotTable::default();
+        tally.add(peers(), Vec::new(), &table);
         assert!(tally.peers.is_empty() && tally.slots.is_empty());
-        (0..2).for_each(|_| tally.add(peers(), vec![slot_of(address)]));
+        (0..2).for_each(|_| tally.add(peers(), vec![table.slot_of(address)], &table));
         assert_eq!(tally.peers.len(), 1);
     }
 }

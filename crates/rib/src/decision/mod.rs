@@ -18,7 +18,9 @@ mod intake;
 mod isolate;
 mod lanes;
 mod path_ids;
+mod paths;
 mod postponed;
+mod prefetch;
 mod ranker;
 mod reconsider;
 mod renumber;
@@ -43,7 +45,8 @@ pub use self::lanes::{Lanes, MOST_LANES, RouteBatch, RunJobs, Turn, run_in_turn}
 pub use self::postponed::{Gathering, Progress};
 use self::{
     import_rules::RulesByVersion,
-    store::{Candidate, Store},
+    paths::Candidate,
+    store::Store,
     table::{PathTable, Room},
 };
 use crate::{
@@ -560,7 +563,7 @@ impl Shards {
     pub fn deciding_path_count(&self) -> usize {
         let each = each_table!(&self.tables, table => {
             let deciding = table.shards.iter().flatten().filter(|it| it.is_deciding());
-            deciding.map(|it| it.path_count).sum::<usize>()
+            deciding.map(|it| it.tally.paths).sum::<usize>()
         });
         each.iter().sum()
     }

@@ -9,13 +9,17 @@ mod disks;
 mod identity;
 mod listings;
 mod loss_guard;
+mod peer_edits;
 mod room;
 mod showing;
 mod stories;
 mod upgrade;
 mod waiting;
 
-use axum::extract::{Path, Query, State};
+use axum::body::{Body, to_bytes};
+use axum::extract::{Path, Query, Request, State};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use serde_json::{from_value, json};
 
 use super::bench::{Bench, file, id};
@@ -26,6 +30,29 @@ use super::*;
 pub(super) async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
     let asked = json!({"source": {"text": text}, "force": true, "allow_loss_percent": 100, "confirm_within_s": within});
     configuration::propose(api, Json(from_value(asked).unwrap())).await
+}
+
+/// Goes through the router, and is audited.
+async fn request(api: State<Api>, method: &str, path: &str, body: String) -> (StatusCode, String) {
+    let request = (Request::builder().method(&*method.to_uppercase()).uri(path))
+        .header("content-type", "application/json")
+        .extension(audit::Caller::Local(None))
+        .body(Body::from(body));
+    let record = axum::middleware::from_fn_with_state(api.0.clone(), audit::record);
+    let router = operations::router().route_layer(record).with_state(api.0);
+    let response = TowerToHyperService::new(router).call(request.unwrap());
+    let (head, body) = response.await.unwrap().into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap();
+    (head.status, String::from_utf8_lossy(&body).into_owned())
+}
+
+/// A request whose answer is an [`Outcome`].
+async fn change(api: State<Api>, line: &str, body: serde_json::Value) -> Reply<Outcome> {
+    let (method, path) = line.split_once(' ').unwrap();
+    match request(api, method, path, body.to_string()).await {
+        (StatusCode::OK, body) => Ok(Json(serde_json::from_str(&body).unwrap())),
+        (status, body) => Err(Failure(status, body)),
+    }
 }
 
 async fn confirm(api: State<Api>, version: u64) -> Reply<Outcome> {
@@ -210,7 +237,7 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let other = (0..7).find(|n| !copies.contains(n)).unwrap();
     let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
     // One that was taken out before the others has no copy that counts.
-    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    let slot = map.slot(map.slot_of(super::bench::PEER)).unwrap();
     assert!(!slot.reserves.is_empty());
     for n in (0..7).filter(|&n| slot.involves(id(n))) {
         assert!(error(bench.serve(drain(api.clone(), n)).await).contains("last copies"));
@@ -244,7 +271,7 @@ async fn the_removal_of_nodes_that_are_down_with_the_last_copies_ends_no_session
     bench.run(5).await;
     let other = (0..7).find(|n| !copies.contains(n)).unwrap();
     let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
-    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    let slot = map.slot(map.slot_of(super::bench::PEER)).unwrap();
     let last = (0..7).filter(|&n| slot.involves(id(n)));
     let names = Vec::from_iter(last.map(|n| format!("n{n}")));
     let removal = api.remove_nodes(&names, String::new(), false);

@@ -2,15 +2,17 @@
 //!
 //! Every change, whether a whole file or one node more, is a new text that replaces a named
 //! version. The cluster log refuses it if that version is no longer in force, so of two changes at
-//! once, one fails. `control::revisions` has the rules, and this gathers their inputs.
+//! once, one fails. An edit is then made again (`turns`). `control::revisions` has the rules, and this gathers their inputs.
 
 pub(super) mod convergence;
 pub(super) mod edits;
 pub(super) mod identity;
 pub(super) mod parsing;
+pub(super) mod peer_edits;
 pub(super) mod preview;
 pub(super) mod resets;
 pub(super) mod show;
+mod turns;
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -31,7 +33,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
-use super::configuration::parsing::{Age, aside, read_aside};
+use super::configuration::parsing::{aside, read_aside, read_new};
 use super::configuration::preview::{Extent, MOST_LOSS_PERCENT};
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source, Undone};
 use super::questions::Question;
@@ -105,8 +107,13 @@ impl Api {
         let time_s = entry.time_s;
         let (settings, revision, last_edit) =
             old.successor((new, &diff.changes), terms, entry, authorship);
+        let in_force = self.handle.status().await?.map;
+        let in_force = in_force
+            .map(|map| map.slot_table.clone())
+            .unwrap_or_default();
         let mut change = Change::Configure {
             settings,
+            slots: node::plan_slots(new, &in_force),
             replaces_version: old.version,
         };
         if let Terms::Usual { start_together, .. } = terms {
@@ -172,8 +179,10 @@ impl Api {
                 .node(&node.name)
                 .filter(|it| it.address != node.address)?;
             let address = match map.tenure(NodeId::of(&node.name)) {
-                Some(_) => *lock(&self.handle.listening).get(&node.name)?,
-                None => (self.finds(&node.name, node.address).await).then_some(node.address)?,
+                Some(_) => lock(&self.handle.listening).get(&node.name)?.clone(),
+                None => {
+                    (self.finds(&node.name, &node.address).await).then(|| node.address.clone())?
+                }
             };
             Some((node.name.clone(), address))
         };
@@ -206,7 +215,7 @@ impl Api {
         let find = async |node: &config::Node| {
             let listens = match told.iter().find(|it| it.0 == NodeId::of(&node.name)) {
                 Some(&(_, address)) => node.second_address == address,
-                None => self.finds(&node.name, node.second_address?).await,
+                None => self.finds(&node.name, &node.second_address?.into()).await,
             };
             listens.then(|| node.name.clone())
         };
@@ -217,7 +226,7 @@ impl Api {
         Ok(join_all(all).await.into_iter().flatten().collect())
     }
 
-    async fn finds(&self, name: &str, address: std::net::SocketAddr) -> bool {
+    async fn finds(&self, name: &str, address: &config::NodeAddress) -> bool {
         let call = self.handle.dialer.get().map(|it| it.finds(name, address));
         timeout(CALL_TIMEOUT, OptionFuture::from(call)).await == Ok(Some(true))
     }
@@ -300,6 +309,8 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         overwrites: Vec::new(),
         kept_addresses: Vec::new(),
         kept_disabled: Vec::new(),
+        also_ends: Vec::new(),
+        still_admitted: Default::default(),
         undoes: Vec::new(),
         last_edit: old.history.edits.last(),
     })
@@ -337,7 +348,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     }
     let (mut new, comment) = match &asked.source {
         Source::Text(text) => (
-            (api.read_if_it_fits(&old.config, text, Age::New)).await?,
+            (api.read_if_it_fits(&old.config, text, read_new(&old.config))).await?,
             "applied a file".to_owned(),
         ),
         Source::Version(version) => {
@@ -346,7 +357,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             let is_due = old.awaits_confirmation() && old.earlier(None)?.0 == version;
             let config = match is_due {
                 true => read_aside(text, Config::shared).await?,
-                false => api.read_if_it_fits(&old.config, text, Age::Saved).await?,
+                false => (api.read_if_it_fits(&old.config, text, Config::shared_within)).await?,
             };
             (config, format!("rolled back to version {version}"))
         }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use cluster::{ClusterMode, NodeId, slot_of};
+use cluster::{ClusterMode, NodeId};
 use handover::{Backlog, Peers, Reply, Result, failed, parse, refused};
 use wire::Mac;
 
@@ -48,7 +48,9 @@ impl Service {
             return Ok(());
         };
         let (map, config) = self.view().await?;
-        let own = config.node(&self.handle.name).map(|it| it.address.ip());
+        let own = config
+            .node(&self.handle.name)
+            .and_then(|it| Some(self.handle.locate(it)?.ip()));
         match &map.cluster_mode {
             ClusterMode::Following(_, old) if old.iter().any(|it| Some(it.1.ip()) == own) => {
                 Err(refused(lack))
@@ -62,7 +64,7 @@ impl Service {
         let ((map, _), me) = (self.view().await?, NodeId::of(&self.handle.name));
         let mut own = Vec::new();
         for it in all {
-            if (map.slot(slot_of(parse(&it.peer)?))).is_some_and(|slot| slot.involves(me)) {
+            if (map.slot(map.slot_of(parse(&it.peer)?))).is_some_and(|slot| slot.involves(me)) {
                 own.push((it.bytes, it.peer.as_str()));
             }
         }
