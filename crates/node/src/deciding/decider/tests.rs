@@ -97,11 +97,14 @@ impl Lone {
                 writer.withdraw(route);
             }
         }
-        (self
-            .decider
-            .shards
-            .apply(SessionId(1), &writer.take(), |_| true))
-        .unwrap();
+        let routes = Routes {
+            frame: 0,
+            seen: self.view.map.version,
+            slot: SlotId(0),
+            session: SessionId(1),
+            routes: writer.take(),
+        };
+        (self.decider).handle_routes(vec![routes], &self.view, &mut { usize::MAX });
     }
 
     fn step(&mut self) {

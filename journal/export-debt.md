@@ -1,0 +1,43 @@
+# Export debt, and the first load
+
+**The problem.** A flood may be acknowledged only as far as clients can have it within 30 s (P3, [bug 149](bugs/bug-149-flood-outruns-export.md)). Two rules saw to that, and both wasted much.
+
+- The shards postponed 8 s of the rate that pacing tokens had shown in the flood's best second, and 65,536 routes before that. The rest was decided as it came: unproven, in no order, and often several times.
+  A study found that to be 8 to 21% of a flap. Lifting the limit saved 14 to 19% of a load's processor time.
+- While prompt clients had a backlog, a flood got 2,000 routes a second, whatever export managed ([bug 1780](bugs/bug-1780-many-talkers-never-converge.md)). First tables did not count at all.
+
+A cold start also decided each prefix several times, and sent each result to 2,500 clients. `carrier` sent 372 GB without finishing.
+
+## What we do
+
+- **One quantity.** The *debt* is the postponed routes and those that prompt clients lack, first tables included, divided by export's rate. It may be 20 s (`flow/export_debt.rs`).
+- **It is counted at the clients.** At each tick every group of sessions reports 8 peers. The node holds a peer's last two Adj-RIBs-Out against the present Loc-RIB, and the difference is what it has been sent.
+  Bytes that TCP has yet to send are taken off in proportion. So the rate covers policies, signatures and links alike. Only ticks in which the peer lacked 1,024 routes count.
+- **Nodes tell each other their room,** as any node's shards postpone for every node's clients.
+- **When the room is used up, floods get no credit and the round is decided.** Nothing overflows. A flood that meets no measurement gathers 65,536 routes, and the first steps of that round are its sample.
+- **A shard postpones as soon as it has proposed its statement.** That names the index of its last round, which needs no new barrier, and lies in the log before any route that could have been decided instead.
+  Waiting for the commit and a barrier let 340,000 of `kestrel`'s routes pass on five nodes, as both queue behind the flood.
+- **The first load** (`flow/first_load.rs`) is a table that passes 2,048 unicast routes within 5 s of its first route. It is gathered for as long as the paths grow, for 20 s at most.
+  A node with 12 clients or more then gathers unlabelled input too, and holds export back while the debt allows. Its round is not paced, as nobody is served meanwhile.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Remember the last flood's rate | It saved 14% of an announcement, but nothing in a first flood, and it trusts an old rate. |
+| Take the rate from a 60 ms sample of pacing tokens | That measures the demand. |
+| Count export's work for a route, and divide by a nominal speed | On paper. A busy machine, signatures or a slow link each change the speed tenfold, and P3 would rest on the guess. |
+| Decide at once what finds the shards full | Built first. In a cold start all sessions spend their first credit together, so the sample met the worst contention, the room stayed small, and `carrier` with 100 clients decided 1.1M of its 1.4M prefixes as they came. It protects nothing either, as those routes have been acknowledged. |
+| Always use the rate of the last 2 s | Built. Small backlogs are sent at half the rate of large ones, so a small room kept itself small: 150,000 routes in `many-talkers`, where export had just sent 378,000 in 24 s. The rate now falls only under a backlog of 4 s. |
+| The mean rate of the sampled peers | On paper. Peers with a cheap policy keep up with any flood, and would hide the others. |
+| Hold export for any load, as the study's prototype did | A cluster that needs over 30 s for one table would break P3, and one with a small table in service would stall for a new feed. |
+
+That prototype took prompt clients from 35 s to 17.5 with the hold, and to 6.2 with one round, at a tenth of `carrier`'s size.
+
+## What is left
+
+- Clients that have got parts of a table before the hold keep views of their own. A trickle after the hold still voids the cached pages that it touches.
+- The rate is that of the flood's first routes. Later ones can be costlier, and up to two million may have been gathered by then.
+- Each flooding peer still gets 2,000 routes a second, so many together can outrun export.
+- The debt counts only unicast routes.
+- In a first load, a node with a crowd delays every change, by up to 25 s.
