@@ -99,6 +99,8 @@ the_page_works_in_a_browser() {
     load_the_page peer=198.19.0.1
     await 'Not agreed</span></td><td[^>]*>ipv6 .only we offer it' cat page.html
     await '>ipv4</td><td[^>]*>1</td><td[^>]*>1</td><td[^>]*>1</td>' cat page.html
+    await '>ipv4 announcements</td><td[^>]*>[1-9][0-9]*</td><td[^>]*>[1-9]' cat page.html
+    await '>Churn/min</th>' cat page.html
 }
 
 the_page_names_a_peer_that_flaps() {

@@ -6,6 +6,7 @@
 //! UPDATEs for each peer's dialect. Each family has a file in `family`, and one of three [`Format`]s.
 
 mod attributes;
+mod counts;
 mod dialect;
 mod family;
 mod message;
@@ -22,6 +23,7 @@ pub use attributes::{
     INTERNAL_ATTRIBUTES, LLGR_STALE, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, NO_LLGR, Origin,
     OtherAttribute, Segment, SegmentKind, is_of_a_route, is_removable,
 };
+pub use counts::{Counts, FamilyCounts, ListKind, for_each_list, whole_messages};
 pub use dialect::{AmbiguousLabels, Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{ByFamily, Families, Family, Membership};
 pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, may_hold_update, message_len};

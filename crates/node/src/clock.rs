@@ -43,7 +43,7 @@ impl Tick {
     }
 }
 
-/// The time of day. It only dates sessions for operators; no protocol depends on it.
+/// The time of day. It only dates sessions and their input for operators; no protocol depends on it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WallClock(Option<(Duration, Instant)>);
 
@@ -56,6 +56,11 @@ impl WallClock {
     pub(crate) fn unix_time_s(&self, now: Instant) -> Option<u64> {
         let (time, at) = self.0?;
         Some((time + now.saturating_duration_since(at)).as_secs())
+    }
+
+    /// The same as journals keep it, or zero.
+    pub(crate) fn journal_time_s(&self, now: Instant) -> u32 {
+        (self.unix_time_s(now)).map_or(0, |time_s| time_s.try_into().unwrap_or(u32::MAX))
     }
 }
 

@@ -218,6 +218,16 @@ const when = (time_ms) => new Date(time_ms).toLocaleString("en-GB");
 const askForLines = async (path) =>
   (await (await ask(path)).text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
 
+function counterRows({ received, sent }) {
+  const row = (label, pick) => [label, number(pick(received) ?? 0), number(pick(sent) ?? 0)];
+  const families = new Set([...received.families, ...sent.families].map(({ family }) => family));
+  return [
+    row("Messages", (counts) => counts.messages),
+    ...[...families].flatMap((name) => ["updates", "announcements", "withdrawals"].map((key) =>
+      row(`${name} ${key}`, (counts) => counts.families.find(({ family }) => family === name)?.[key]))),
+  ];
+}
+
 async function refreshPeer() {
   const address = shownPeer();
   byId("peer").hidden = !address;
@@ -236,7 +246,10 @@ async function refreshPeer() {
     ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
     ["Hold time", session?.hold_time_s], ["Families", session?.families.join(", ")], ["Not agreed", unagreed?.join(", ")],
     ["Capabilities", session?.capabilities.join(", ")], ["Owner", peer.owner],
+    ["Churn", session && `${number(session.counters.churn_per_minute)} routes in the last minute`],
+    ["Counters", session?.counters.begin_at_hand_over ? "begin at the hand-over, as the release before did not count" : null],
   ];
+  fill("peer-counters", ["Counted", "In", "Out"], session ? counterRows(session.counters) : []);
   byId("peer-address").textContent = address;
   fill("peer-facts", [], facts.filter(([, value]) => value != null && value !== "")
     .map(([name, value]) => [element("span", "quiet", name), value]));
@@ -259,7 +272,7 @@ async function countRoutes() {
 }
 
 async function showPeer() {
-  ["peer-facts", "peer-events"].forEach((id) => fill(id, [], []));
+  ["peer-facts", "peer-counters", "peer-events"].forEach((id) => fill(id, [], []));
   countRoutes();
   await refreshPeer();
   if (shownPeer()) byId("peer").scrollIntoView({ block: "nearest" });
@@ -267,14 +280,17 @@ async function showPeer() {
 
 async function refreshPeers() {
   const search = byId("search").value;
-  const query = new URLSearchParams({ search, limit: LISTED_PEERS });
+  const sort = byId("by-churn").checked ? "churn" : "address";
+  const query = new URLSearchParams({ search, sort, limit: LISTED_PEERS });
   const { total, peers } = await (await ask(`v1/peers?${query}`)).json();
   if (search !== byId("search").value) return;
   byId("peer-count").textContent = total > peers.length ? `the first ${peers.length} of ${number(total)}` : number(total);
-  const headings = ["Address", "AS", "Group", "State", "Up", "Routes", "Lag", "Owner", "Standbys", "Moves", "Flaps", "Note"];
+  const headings = ["Address", "AS", "Group", "State", "Up", "Routes", "Messages in", "out", "Churn/min", "Lag", "Owner",
+    "Standbys", "Moves", "Flaps", "Note"];
   fill("peers", headings, peers.map(({ session, ...peer }) => [
     linkTo(peer.address), session?.asn, peer.group, element("span", peer.state, peer.state), duration(session?.uptime_s),
-    number(session?.routes), session && `${session.lag_s.toFixed(1)} s`, peer.owner, peer.standbys.join(", "),
+    number(session?.routes), number(session?.counters.received.messages), number(session?.counters.sent.messages),
+    number(session?.counters.churn_per_minute), session && `${session.lag_s.toFixed(1)} s`, peer.owner, peer.standbys.join(", "),
     session?.moves, number(peer.flaps),
     (peer.state !== "established" && (peer.refused_connection ?? peer.last_error)) || peer.description || "",
   ]));
@@ -348,6 +364,7 @@ async function every(milliseconds, refresh) {
 }
 
 byId("search").addEventListener("input", quietly(refreshPeers));
+byId("by-churn").addEventListener("change", quietly(refreshPeers));
 byId("glass").addEventListener("submit", (event) => {
   event.preventDefault();
   explain();

@@ -17,7 +17,7 @@ use cluster::{
 };
 use node::{
     BfdOrder, BfdOutput, Handover, Liveness, Threads, UplinkNews, UplinkOrder, Worker,
-    observe::Stats,
+    observe::{SessionInfo, Stats},
 };
 
 use crate::{
@@ -259,6 +259,12 @@ impl Machine {
     pub(crate) fn stats(&self, now: Time) -> Stats {
         let workers = self.process.iter().flat_map(|it| &it.workers);
         Stats::sum(workers.map(|it| it.stats(self.instant(now))))
+    }
+
+    /// The connection that it owns with a peer.
+    pub(crate) fn session(&self, peer: std::net::IpAddr, now: Time) -> Option<SessionInfo> {
+        let mut workers = self.process.iter().flat_map(|it| &it.workers);
+        workers.find_map(|worker| worker.peer(peer, self.instant(now)).session)
     }
 
     /// The numbers of these threads.

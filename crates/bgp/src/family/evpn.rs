@@ -12,7 +12,7 @@
 //! A label is 24 opaque bits, as it may be a VNI or part of an SRv6 SID.
 
 use super::{
-    Codec, Field, Flaw, OwnAttribute, Spec,
+    Codec, Field, Flaw, Framing, OwnAttribute, Spec,
     parts::{self, Kind::*, Part},
 };
 use crate::{OpaquePayload, Prefix, Reader, attributes::wire::code, nlri::NextHop};
@@ -126,6 +126,10 @@ fn prefix_payload(esi: &[u8], tail: &[u8], field: Field<'_>) -> Option<OpaquePay
 struct Evpn;
 
 impl Codec for Evpn {
+    fn framing(&self) -> Framing {
+        Framing::Typed
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -8,7 +8,7 @@
 //! join a component's terms, and `/2` follows a value that is written in two bytes but needs only one.
 
 use super::{
-    Codec, Family, Field, Flaw, Spec,
+    Codec, Family, Field, Flaw, Framing, Spec,
     parts::{self, number},
 };
 use crate::{OpaquePayload, Prefix, Reader, RouteDistinguisher, nlri::NextHop};
@@ -180,6 +180,10 @@ impl<const AFI: u16, const RD_LEN: usize> Flowspec<AFI, RD_LEN> {
 }
 
 impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
+    fn framing(&self) -> Framing {
+        Framing::Variable
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -12,7 +12,7 @@
 //! of RFC 3107 send stacks without the capability, and some repeat them in withdrawals. So an NLRI
 //! whose first label lacks the bit may name either of two prefixes, and only [`AmbiguousLabels`] can say which.
 
-use super::{Codec, Family, Field, Flaw, OwnAttribute, Spec, parts};
+use super::{Codec, Family, Field, Flaw, Framing, OwnAttribute, Spec, parts};
 use crate::{
     AmbiguousLabels, MOST_LABELS, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
     attributes::{
@@ -150,6 +150,10 @@ impl Labelled {
 }
 
 impl Codec for Labelled {
+    fn framing(&self) -> Framing {
+        Framing::Bits
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

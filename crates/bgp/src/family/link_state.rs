@@ -2,7 +2,7 @@
 //!
 //! Section 8.2.2 lets a reflector check lengths, but no meanings. Unknown types and TLVs are passed on.
 
-use super::{Codec, Field, Flaw, OwnAttribute, Spec};
+use super::{Codec, Field, Flaw, Framing, OwnAttribute, Spec};
 use crate::{
     OpaquePayload, Reader, Verdict,
     attributes::wire::{OPTIONAL, code},
@@ -38,6 +38,10 @@ fn are_tlvs(bytes: &[u8], is_valid: impl Fn(u16, &[u8]) -> bool) -> bool {
 struct LinkState;
 
 impl Codec for LinkState {
+    fn framing(&self) -> Framing {
+        Framing::WideTyped
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Codec, Family, Field, Flaw, Spec};
+use super::{Codec, Family, Field, Flaw, Framing, Spec};
 use crate::{
     ExtendedCommunity, OpaqueKey, OpaquePayload, Reader, RouteDistinguisher, nlri::NextHop,
 };
@@ -77,6 +77,10 @@ impl Membership {
 struct Memberships;
 
 impl Codec for Memberships {
+    fn framing(&self) -> Framing {
+        Framing::Bits
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -20,7 +20,7 @@ use std::{fmt, net::IpAddr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-pub(crate) use self::spec::{Codec, Field, Flaw, OwnAttribute, Spec};
+pub(crate) use self::spec::{Codec, Field, Flaw, Framing, OwnAttribute, Spec};
 pub use self::{by_family::ByFamily, membership::Membership};
 
 macro_rules! families {

@@ -4,7 +4,7 @@
 //! a group may be left open (RFC 6625).
 
 use super::{
-    Codec, Field, Flaw, OwnAttribute, Spec,
+    Codec, Field, Flaw, Framing, OwnAttribute, Spec,
     parts::{self, Kind::*, Part},
 };
 use crate::{
@@ -50,6 +50,10 @@ fn route_type(number: u8) -> Option<(&'static str, &'static [Part])> {
 struct Mvpn;
 
 impl Codec for Mvpn {
+    fn framing(&self) -> Framing {
+        Framing::Typed
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

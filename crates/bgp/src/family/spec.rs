@@ -106,6 +106,38 @@ pub(crate) enum Flaw {
     AmbiguousLabels,
 }
 
+/// How an NLRI tells its length.
+#[derive(Clone, Copy)]
+pub(crate) enum Framing {
+    /// One byte, which counts bits.
+    Bits,
+    /// A route type, and one byte.
+    Typed,
+    /// A route type, and a length, of two bytes each.
+    WideTyped,
+    /// Two bytes.
+    Wide,
+    /// One byte, or from 240 on the low twelve bits of two (RFC 8955 section 4.1).
+    Variable,
+}
+
+impl Framing {
+    /// The whole length of the NLRI that `bytes` begin with.
+    #[inline]
+    pub(crate) fn len_of(self, bytes: &[u8]) -> Option<usize> {
+        let wide = |high, low| usize::from(u16::from_be_bytes([high, low]));
+        Some(match (self, bytes) {
+            (Framing::Bits, &[bits, ..]) => 1 + usize::from(bits).div_ceil(8),
+            (Framing::Typed, &[_, len, ..]) => 2 + usize::from(len),
+            (Framing::WideTyped, &[_, _, high, low, ..]) => 4 + wide(high, low),
+            (Framing::Wide, &[high, low, ..]) => 2 + wide(high, low),
+            (Framing::Variable, &[len @ ..0xf0, ..]) => 1 + usize::from(len),
+            (Framing::Variable, &[high, low, ..]) => 2 + wide(high & 0x0f, low),
+            _ => return None,
+        })
+    }
+}
+
 /// The NLRI of one family. An empty payload stands for that of a withdrawal.
 pub(crate) trait Codec: Sync {
     /// Reads one NLRI, and appends its key to `key`. A withdrawal has a payload only if it is
@@ -116,6 +148,9 @@ pub(crate) trait Codec: Sync {
         field: Field<'_>,
         key: &mut Vec<u8>,
     ) -> Result<OpaquePayload, Flaw>;
+
+    /// How to step over one NLRI without reading it.
+    fn framing(&self) -> Framing;
 
     /// If an NLRI that is withdrawn, or treated so, may also mean a second route, reads it as the withdrawal of that.
     fn read_otherwise(

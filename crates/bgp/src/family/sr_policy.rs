@@ -1,7 +1,7 @@
 //! Segment routing policies (RFC 9830). The key is all of the NLRI but its length.
 
 use super::{
-    Codec, Family, Field, Flaw, OwnAttribute, Spec,
+    Codec, Family, Field, Flaw, Framing, OwnAttribute, Spec,
     parts::{self, Kind::*, Part},
 };
 use crate::{
@@ -81,6 +81,10 @@ struct SrPolicy {
 }
 
 impl Codec for SrPolicy {
+    fn framing(&self) -> Framing {
+        Framing::Bits
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -7,7 +7,7 @@
 //! ```
 
 use super::{
-    Codec, Field, Flaw, Spec,
+    Codec, Field, Flaw, Framing, Spec,
     parts::{self, Kind::*, Part},
 };
 use crate::{OpaquePayload, Reader, nlri::NextHop};
@@ -41,6 +41,10 @@ fn pieces<'a>(key: &'a [u8], payload: &'a [u8]) -> [&'a [u8]; 3] {
 struct Vpls;
 
 impl Codec for Vpls {
+    fn framing(&self) -> Framing {
+        Framing::Wide
+    }
+
     fn read(
         &self,
         reader: &mut Reader<'_>,

@@ -2,6 +2,7 @@
 //! to say what the decoder should see.
 
 mod corpus;
+mod counts;
 mod encoding;
 mod messages;
 mod reuse;

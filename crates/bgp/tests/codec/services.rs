@@ -69,12 +69,21 @@ struct Said {
 }
 
 fn said(message: &[u8]) -> Result<Said, (u8, u8)> {
-    let mut decoder = Decoder::default();
+    let (mut decoder, mut counts) = (Decoder::default(), Counts::default());
+    counts.add_messages(message, Some(PE.add_path_in));
     let decoded = decoder.decode(message, &PE);
     let Message::Update(update) = decoded.map_err(|it| (it.code, it.subcode))? else {
         panic!("not an UPDATE");
     };
     let read = |routes: WireRoutes<'_>| Vec::from_iter(routes.read::<Opaque>().map(|it| it.0));
+    let announced = update.announced().map(|it| it.1.len() as u64).sum();
+    if update.faults.is_empty() && announced > 0 {
+        assert_eq!(
+            counts.changes(),
+            announced,
+            "counted by their length fields"
+        );
+    }
     Ok(Said {
         withdrawn: update.withdrawn().flat_map(read).collect(),
         announced: update.announced().flat_map(|it| read(it.1)).collect(),

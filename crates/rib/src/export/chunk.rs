@@ -3,26 +3,36 @@
 use std::{
     fmt,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
+use bgp::{Counts, Families};
 use bytes::Bytes;
+
+use super::chunk_index::ChunkIndex;
 
 /// Whole BGP messages that never change. Clones share the bytes, and have the same address.
 #[derive(Clone)]
-pub struct Chunk(Arc<Bytes>);
+pub struct Chunk(Arc<Shared>);
+
+struct Shared {
+    bytes: Bytes,
+    /// The first session to count a slice makes it for all others of this node.
+    index: OnceLock<Option<Box<ChunkIndex>>>,
+}
 
 impl Chunk {
     /// A chunk with an identity of its own.
     pub fn new(bytes: Bytes) -> Chunk {
-        Chunk(Arc::new(bytes))
+        let index = OnceLock::new();
+        Chunk(Arc::new(Shared { bytes, index }))
     }
 
     /// Its messages.
     pub fn bytes(&self) -> &Bytes {
-        &self.0
+        &self.0.bytes
     }
 
     /// Its identity. No other chunk gets it while a clone or a [`WeakChunk`] of this one is left.
@@ -38,7 +48,7 @@ impl Chunk {
 
 impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Chunk({} bytes)", self.0.len())
+        write!(f, "Chunk({} bytes)", self.bytes().len())
     }
 }
 
@@ -77,7 +87,7 @@ impl Drop for Metered {
 
 /// Tells whether a chunk is still in use.
 #[derive(Clone, Debug)]
-pub struct WeakChunk(Weak<Bytes>);
+pub struct WeakChunk(Weak<Shared>);
 
 impl WeakChunk {
     /// Whether any clone of the chunk is left.
@@ -105,13 +115,29 @@ pub struct Slice {
 impl Slice {
     /// The messages. Nothing is copied.
     pub fn bytes(&self) -> Bytes {
-        (self.chunk.0).slice(self.start as usize..self.end as usize)
+        (self.chunk.bytes()).slice(self.start as usize..self.end as usize)
+    }
+
+    /// Adds its messages to `counts`. All sessions that take slices of one chunk read it with the same `path_ids`.
+    #[inline]
+    pub fn count(&self, path_ids: Option<Families>, counts: &mut Counts) {
+        let Shared { bytes, index } = &*self.chunk.0;
+        let is_shared = || Arc::strong_count(&self.chunk.0) > 1;
+        let index = index.get().or_else(|| {
+            let path_ids = path_ids.filter(|_| is_shared())?;
+            Some(index.get_or_init(|| ChunkIndex::of(bytes, path_ids).map(Box::new)))
+        });
+        let own = self.start as usize..self.end as usize;
+        match index {
+            Some(Some(index)) => index.count(self.start..self.end, counts),
+            _ => _ = counts.add_messages(&bytes[own], path_ids),
+        }
     }
 }
 
 impl From<Chunk> for Slice {
     fn from(chunk: Chunk) -> Slice {
-        let end = chunk.0.len() as u32;
+        let end = chunk.bytes().len() as u32;
         Slice {
             chunk,
             start: 0,

@@ -107,11 +107,24 @@ pub(crate) struct KeptFile {
 pub(crate) struct PeerQuery {
     /// Words that must each be part of the address, AS, group, description, state or owner.
     pub(crate) search: Option<String>,
+    /// Their order. The default is by address.
+    pub(crate) sort: Option<PeerOrder>,
     /// The most peers to list.
     pub(crate) limit: Option<usize>,
 }
 
-/// Every peer that has a connection or its own entry, in order of address.
+/// An order of peers.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, JsonSchema, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum PeerOrder {
+    /// By address
+    #[default]
+    Address,
+    /// Those first that have announced and withdrawn most routes in the last minute, and then in all
+    Churn,
+}
+
+/// Every peer that has a connection or its own entry.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Peers {
     /// How many there are before `limit`.

@@ -112,9 +112,10 @@ fn wait(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
 
 async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
     match what {
-        Show::Summary { search } => {
+        Show::Summary { search, sort } => {
             let query = PeerQuery {
                 search: Some(search.join(" ")),
+                sort: Some(sort),
                 limit: None,
             };
             let summary: Summary = api.get("/v1/summary").fetch().await?;

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use node::observe::{SessionInfo, Stats};
+use node::observe::{SessionCounters, SessionInfo, Stats};
 
 use crate::api::model::{
     Event, Node, Outcome, Peer, Peers, Quarantined, Revision, Route, Summary, tolerance,
@@ -274,6 +274,7 @@ fn prefix_warning(peer: &Peer) -> Option<String> {
 pub(super) fn peers(all: &Peers) -> String {
     let rows = all.peers.iter().map(|peer| {
         let session = peer.session.as_ref();
+        let counters = session.map(|session| &session.counters);
         let trouble = peer
             .last_error
             .as_ref()
@@ -288,6 +289,9 @@ pub(super) fn peers(all: &Peers) -> String {
             or_dash(session.map(|session| format!("{:.1}s", session.lag_s))),
             peer.owner,
             peer.flaps,
+            or_dash(counters.map(|it| it.received.messages)),
+            or_dash(counters.map(|it| it.sent.messages)),
+            or_dash(counters.map(|it| it.churn_per_minute)),
             (hold_down(peer)
                 .or_else(|| dropped(peer))
                 .or(trouble.cloned()))
@@ -296,7 +300,9 @@ pub(super) fn peers(all: &Peers) -> String {
             .unwrap_or_default(),
         ]
     });
-    let heading = heading("PEER, AS, GROUP, STATE, UP, ROUTES, LAG, OWNER, FLAPS, NOTE");
+    let heading = heading(
+        "PEER, AS, GROUP, STATE, UP, ROUTES, LAG, OWNER, FLAPS, MSG-IN, MSG-OUT, CHURN/MIN, NOTE",
+    );
     table([heading].into_iter().chain(rows)) + &incomplete(&all.silent_nodes)
 }
 
@@ -325,7 +331,36 @@ pub(super) fn peer(peer: &Peer) -> String {
     rows.push(row!["Last error", or_dash(peer.last_error.as_ref())]);
     rows.extend((peer.last_error_time_ms).map(|time| row!["Last error at", date(time)]));
     rows.extend((peer.refused_connection.as_ref()).map(|why| row!["Refused SYN", why]));
-    table(rows)
+    let counted = peer.session.iter().map(|it| counters(&it.counters));
+    table(rows) + &String::from_iter(counted)
+}
+
+fn counters(counters: &SessionCounters) -> String {
+    let SessionCounters { received, sent, .. } = counters;
+    let mut rows = vec![
+        heading("COUNTED, IN, OUT"),
+        row!["Messages", received.messages, sent.messages],
+    ];
+    let types = received.by_type().into_iter().zip(sent.by_type());
+    rows.extend(
+        types.map(|((name, received), (_, sent))| row![format!("  {name}"), received, sent]),
+    );
+    for family in bgp::Family::ALL.map(|family| family.to_string()) {
+        let both = [received, sent].map(|all| all.families.iter().find(|it| it.family == family));
+        if both.iter().any(Option::is_some) {
+            let [from, to] = both.map(|counts| counts.cloned().unwrap_or_default());
+            rows.extend([
+                row![format!("UPDATEs in {family}"), from.updates, to.updates],
+                row!["  announcements", from.announcements, to.announcements],
+                row!["  withdrawals", from.withdrawals, to.withdrawals],
+            ]);
+        }
+    }
+    let note = match counters.begin_at_hand_over {
+        true => "These begin at the hand-over, as the release before did not count.\n",
+        false => "",
+    };
+    format!("\n{}{note}", table(rows))
 }
 
 fn constraint(session: &SessionInfo) -> Option<String> {
@@ -359,6 +394,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         lag_s,
         ..
     } = session;
+    let churn = session.counters.churn_per_minute;
     vec![
         row!["Up", or_dash(session.uptime_s.map(duration))],
         row!["Moves", session.moves],
@@ -382,6 +418,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
             "Lag",
             format!("{lag_s:.1} s, {backlog_bytes} bytes waiting")
         ],
+        row!["Churn", format!("{churn} routes in the last minute")],
         row!["Faulty UPDATEs", session.faulty_updates],
     ]
     .into_iter()

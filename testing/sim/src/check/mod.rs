@@ -17,10 +17,12 @@
 //! | `health` | no healthy node is taken out of service |
 //! | `bounds` | I9: when the routes are gone, so is their state |
 //! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
+//! | `counters` | each session's counters are those of the wire |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
 pub(crate) mod bounds;
+pub(crate) mod counters;
 mod gap;
 pub(crate) mod health;
 mod hidden;

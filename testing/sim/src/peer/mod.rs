@@ -18,10 +18,11 @@ use bgp::{
     Attributes, Capabilities, Cease, Decoder, Dialect, Families, Family, KEEPALIVE, Message, Nlri,
     Notification, Open, Prefix, RefreshKind, Update,
 };
+use node::observe::SessionCounters;
 use tracing::{debug, info};
 
 use crate::{
-    check::{Checks, Verdict, Violation, require},
+    check::{Checks, Verdict, Violation, counters::Wire, require},
     ledger::Version,
     network::frame::Packet,
     plan::{Profile, Role, SERVICE, in_family},
@@ -65,6 +66,8 @@ struct Session {
     keepalive_at: Time,
     markers: Markers,
     bfd: Option<bfd::Session>,
+    /// What it has written, and what it has been sent.
+    counted: [Wire; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -156,6 +159,17 @@ impl Peer {
                 false => bgp::MAX_MESSAGE,
             },
         }
+    }
+
+    /// Holds the owner's counters against both streams.
+    pub(crate) fn compare_counters(&mut self, reported: &SessionCounters) -> Verdict {
+        let dialect = self.dialect();
+        let Some(Session { tcp, counted, .. }) = &mut self.session else {
+            return Ok(());
+        };
+        let ([written, received], [from_us, to_us]) = (tcp.streams(), counted);
+        from_us.compare(written, &dialect, &reported.received)?;
+        to_us.compare(received, &dialect, &reported.sent)
     }
 
     /// Writes to an established session, and returns the offset at which that ends.
@@ -296,6 +310,7 @@ impl Peer {
             keepalive_at: now,
             markers: Markers::default(),
             bfd: None,
+            counted: Default::default(),
         });
     }
 

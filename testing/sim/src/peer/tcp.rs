@@ -118,6 +118,14 @@ impl Tcp {
         self.written.len()
     }
 
+    /// Our stream and the cluster's, each with how much of it the other side has.
+    pub(super) fn streams(&self) -> [(&[u8], usize); 2] {
+        [
+            (&self.written, self.acked),
+            (&self.received, self.received.len()),
+        ]
+    }
+
     /// How much has been written so far.
     pub(crate) fn length(&self) -> usize {
         self.written.len()

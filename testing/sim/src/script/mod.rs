@@ -262,6 +262,7 @@ impl Script {
             self.world.checks.sessions.at_risk.clear();
         }
         info!("converged");
+        self.world.compare_counters()?;
         let world = &mut self.world;
         let at_risk = world.links.ends_of_hidden_faults(world.now);
         world.checks.health.settled = Some(at_risk.map(|node| world.machines[node].id).collect());
@@ -276,6 +277,20 @@ impl Script {
 }
 
 impl World {
+    fn compare_counters(&mut self) -> Verdict {
+        for peer in &mut self.peers {
+            let (number, address) = (peer.number, peer.profile.end());
+            let mut sessions =
+                (self.machines.iter()).filter_map(|it| it.session(address, self.now));
+            if let Some(session) = sessions.find(|it| it.state == "established") {
+                let named =
+                    |it: Violation| Violation::new(it.promise, format!("p{number}: {}", it.what));
+                peer.compare_counters(&session.counters).map_err(named)?;
+            }
+        }
+        Ok(())
+    }
+
     fn compare_tables_except(&self, unjudged: &[usize]) -> Verdict {
         let revision = &self.plan.revisions[revision_in_force(self)];
         let (prefixes, ledger) = (&self.plan.prefixes, &self.checks.ledger);

@@ -9,6 +9,7 @@
 //! that tail to the other standbys, which replace theirs with it, and commits it as its own.
 
 mod clocks;
+mod counters;
 mod followers;
 mod links;
 mod order;
@@ -18,6 +19,7 @@ mod staleness;
 use std::collections::VecDeque;
 
 pub(crate) use clocks::{Clocks, Elapsed, Hearing};
+pub(crate) use counters::Counters;
 pub(crate) use followers::Followers;
 pub(crate) use links::Links;
 pub(crate) use order::Order;

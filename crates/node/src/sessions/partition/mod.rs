@@ -307,7 +307,7 @@ impl Slots {
         guard::enter(&"writing journals and packets");
         self.publish(now);
         let is_some_member_full = self.take_passes();
-        more |= self.seal(now);
+        more |= self.seal(wall_clock.journal_time_s(now), now);
         // A slot without other copies has committed by now. What follows from that takes another step.
         let has_committed = self.commit(wall_clock, now);
         let deadline = is_leased.then(|| self.transmit(now)).flatten();
@@ -364,7 +364,7 @@ impl Slots {
 
     /// Sends what sessions have proposed to their copies, and goes on making new copies. Returns
     /// whether more could be sent at once.
-    fn seal(&mut self, now: Instant) -> bool {
+    fn seal(&mut self, time_s: u32, now: Instant) -> bool {
         let (view, links, requests) = (&self.view, &mut self.links, &mut self.output.requests);
         let (mut busy, mut more) = (Vec::new(), false);
         for owner in self.owned.ready_mut() {
@@ -382,7 +382,7 @@ impl Slots {
                 (&self.withholding, &mut self.feeder),
                 &mut self.directory,
                 &mut self.rng,
-                now,
+                (time_s, now),
             );
             more |= owner.catch_up(links, &mut busy, view, requests, (self.last_tick, now));
         }

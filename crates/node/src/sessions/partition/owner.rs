@@ -269,7 +269,7 @@ impl Owner {
         (withholding, feeder): (&Withholding, &mut Feeder),
         directory: &mut Directory,
         rng: &mut StdRng,
-        now: Instant,
+        (time_s, now): (u32, Instant),
     ) {
         let mut batch = Vec::new();
         if gate == Gate::Sealed {
@@ -318,7 +318,9 @@ impl Owner {
             let allowed = allowed.filter(|_| admission == Admission::Passes);
             session.set_slowed(self.followers.are_behind_with(session.replica.id));
             if !session.fsm.proposed().is_empty() {
+                let own = batch.len()..;
                 session.poll_records(&mut batch, share, allowed);
+                session.date_input(&mut batch, own, time_s);
                 left_bytes += unrecorded(session);
             }
         }

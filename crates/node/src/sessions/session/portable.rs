@@ -11,7 +11,7 @@ use super::Replica;
 use crate::messages::Reading;
 use crate::peer_bfd::BfdPacket;
 use crate::sessions::journal::{
-    AwaitedBfd, BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Record, Staleness,
+    AwaitedBfd, BfdUp, Clocks, Counters, Elapsed, Origin, Parting, Phase, Record, Staleness,
 };
 use crate::upgrade::terms;
 
@@ -26,6 +26,7 @@ impl Replica {
             ref phase,
             life,
             faults,
+            ref counters,
             staleness,
             ref overtaken,
             reading,
@@ -35,6 +36,7 @@ impl Replica {
             clocks,
             // These go with the connection, the routes or the output, or mean nothing to another cluster.
             id: _,
+            time_s: _,
             routes: _,
             adj_rib_out: _,
             unpurged: _,
@@ -92,6 +94,7 @@ impl Replica {
             established_unix_s: life.since_s,
             moves: life.moves,
             faulty_updates: faults.count,
+            counters: Some(counters.to_portable()),
         }
     }
 
@@ -176,9 +179,11 @@ impl Replica {
             State::Closing => Phase::Closing(session.close_reason.clone()),
             State::Unknown => return Err(refused("this release does not know a session's state")),
         };
-        replica.apply(Record::Input(it.input.clone()));
         let dropped = it.own_route_bytes.unwrap_or(0) as usize;
         let output = &it.output[..it.output.len().saturating_sub(dropped)];
+        let offsets = (it.parsed, it.acked + output.len() as u64);
+        replica.counters = Counters::from_portable(session.counters.as_ref(), offsets);
+        replica.apply(Record::Input(it.input.clone()));
         let own = (replica
             .phase
             .established()
@@ -188,6 +193,10 @@ impl Replica {
             rib::OwnRouteUpdates::new(config, replica.peer(), &agreed.dialect, owed).from_portable
         })
         .unwrap_or_default();
+        // The chunks below end in the middle of messages, so they cannot be counted as they are written.
+        let dialect = replica.phase.agreement().map(|agreed| &agreed.dialect);
+        (replica.counters).count_handed_over(output, it.acked, dialect);
+        (replica.counters).count_handed_over(&own, offsets.1, dialect);
         let chunks = output
             .chunks(CHUNK_BYTES)
             .chain(own.chunks(CHUNK_BYTES))

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::{Map, NodeId, SlotId, slot_of};
-use node::observe::{PeerInfo, SessionInfo};
+use node::observe::{MessageCounts, PeerInfo, SessionInfo, UpdateCounts};
 
 use super::Text;
 use crate::api::model::{FamilyCount, Peer};
@@ -53,6 +53,7 @@ impl Api {
             has_entry || peer.state != "idle" || peer.last_error_time_ms > Some(forgotten_ms)
         });
         states(text, &peers);
+        counters(text, &peers);
         Ok(())
     }
 }
@@ -119,6 +120,26 @@ fn states(text: &mut Text, peers: &[Peer]) {
     let help = "When a session or a connection of the peer last ended";
     let times = plain(|it| Some(it.last_error_time_ms? / 1000));
     text.of_peers("peer_last_error_timestamp_seconds", help, times);
+}
+
+#[rustfmt::skip]
+fn counters(text: &mut Text, peers: &[Peer]) {
+    let sessions = peers.iter().filter_map(|peer| Some((peer.address, &peer.session.as_ref()?.counters)));
+    let directions = sessions.clone().flat_map(|(peer, it)| [(peer, "received", &it.received), (peer, "sent", &it.sent)]);
+    let messages = directions.clone().map(|(peer, direction, it)| (peer, vec![("direction", direction)], it.messages));
+    text.of_peers("peer_messages_total", "BGP messages on the peer's connection, on whichever nodes", messages);
+    type Pick = fn(&UpdateCounts) -> u64;
+    let by_family: [(_, Pick, _); 3] = [
+        ("peer_updates_total", |it| it.updates, "UPDATEs on the peer's connection"),
+        ("peer_announcements_total", |it| it.announcements, "Routes that those announced"),
+        ("peer_withdrawals_total", |it| it.withdrawals, "Routes that those withdrew"),
+    ];
+    for (name, pick, help) in by_family {
+        let samples = directions.clone().flat_map(|(peer, direction, MessageCounts { families, .. })| {
+            families.iter().map(move |it| (peer, vec![("direction", direction), ("family", &*it.family)], pick(it)))
+        });
+        text.of_peers(name, help, samples);
+    }
 }
 
 #[rustfmt::skip]

@@ -4,6 +4,7 @@
 pub(super) mod lags;
 pub(super) mod quarantine;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
@@ -14,7 +15,7 @@ use config::Config;
 use node::Clearing;
 use node::observe::PeerInfo;
 
-use super::model::{Cleared, Peer, PeerQuery, Peers, ShutdownMessage};
+use super::model::{Cleared, Peer, PeerOrder, PeerQuery, Peers, ShutdownMessage};
 use super::questions::{Question, owns};
 use super::{Api, Failure, Reply, lock, name_of};
 use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
@@ -48,6 +49,12 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
         peers.push(describe(&api, &map, config, address, info)?);
     }
     peers.retain(|peer| fits(peer, &search));
+    if query.sort == Some(PeerOrder::Churn) {
+        peers.sort_by_cached_key(|peer| {
+            let counters = peer.session.as_ref().map(|session| &session.counters);
+            Reverse(counters.map(|it| (it.churn_per_minute, it.received.changes())))
+        });
+    }
     let total = peers.len();
     peers.truncate(query.limit.unwrap_or(total));
     Ok(Json(Peers {
