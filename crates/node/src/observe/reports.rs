@@ -299,8 +299,8 @@ pub struct SessionInfo {
     pub backlog_bytes: u64,
     /// The age of the oldest decision that has yet to be written for it, to about 0.1 s.
     pub lag_s: f64,
-    /// Its messages, announcements and withdrawals.
-    pub counters: super::SessionCounters,
+    /// Its messages, announcements and withdrawals. A node of an earlier release tells none.
+    pub counters: Option<super::SessionCounters>,
     /// UPDATEs that RFC 7606 had to handle.
     pub faulty_updates: u64,
     /// In how many seconds its last stale route goes, unless it is announced again.

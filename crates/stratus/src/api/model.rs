@@ -114,11 +114,10 @@ pub(crate) struct PeerQuery {
 }
 
 /// An order of peers.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, JsonSchema, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum PeerOrder {
     /// By address
-    #[default]
     Address,
     /// Those first that have announced and withdrawn most routes in the last minute, and then in all
     Churn,

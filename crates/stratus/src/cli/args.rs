@@ -157,9 +157,9 @@ pub(super) enum Show {
     Summary {
         /// Only peers whose address, AS, group, description, state or owner has these words
         search: Vec<String>,
-        /// The order of the peers
-        #[arg(long, value_enum, default_value_t)]
-        sort: crate::api::model::PeerOrder,
+        /// The order of the peers [default: address]
+        #[arg(long, value_enum)]
+        sort: Option<crate::api::model::PeerOrder>,
     },
     /// One peer: its state, flaps, last error, what was negotiated, and its routes by family
     Peer {

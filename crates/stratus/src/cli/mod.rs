@@ -115,7 +115,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
         Show::Summary { search, sort } => {
             let query = PeerQuery {
                 search: Some(search.join(" ")),
-                sort: Some(sort),
+                sort,
                 limit: None,
             };
             let summary: Summary = api.get("/v1/summary").fetch().await?;

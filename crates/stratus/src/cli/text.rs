@@ -274,7 +274,7 @@ fn prefix_warning(peer: &Peer) -> Option<String> {
 pub(super) fn peers(all: &Peers) -> String {
     let rows = all.peers.iter().map(|peer| {
         let session = peer.session.as_ref();
-        let counters = session.map(|session| &session.counters);
+        let counters = session.and_then(|session| session.counters.as_ref());
         let trouble = peer
             .last_error
             .as_ref()
@@ -331,8 +331,8 @@ pub(super) fn peer(peer: &Peer) -> String {
     rows.push(row!["Last error", or_dash(peer.last_error.as_ref())]);
     rows.extend((peer.last_error_time_ms).map(|time| row!["Last error at", date(time)]));
     rows.extend((peer.refused_connection.as_ref()).map(|why| row!["Refused SYN", why]));
-    let counted = peer.session.iter().map(|it| counters(&it.counters));
-    table(rows) + &String::from_iter(counted)
+    let counted = peer.session.as_ref().and_then(|it| it.counters.as_ref());
+    table(rows) + &counted.map(counters).unwrap_or_default()
 }
 
 fn counters(counters: &SessionCounters) -> String {
@@ -394,7 +394,8 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         lag_s,
         ..
     } = session;
-    let churn = session.counters.churn_per_minute;
+    let churn = (session.counters.as_ref())
+        .map(|it| format!("{} routes in the last minute", it.churn_per_minute));
     vec![
         row!["Up", or_dash(session.uptime_s.map(duration))],
         row!["Moves", session.moves],
@@ -418,7 +419,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
             "Lag",
             format!("{lag_s:.1} s, {backlog_bytes} bytes waiting")
         ],
-        row!["Churn", format!("{churn} routes in the last minute")],
+        row!["Churn", or_dash(churn)],
         row!["Faulty UPDATEs", session.faulty_updates],
     ]
     .into_iter()

@@ -282,10 +282,11 @@ impl World {
             let (number, address) = (peer.number, peer.profile.end());
             let mut sessions =
                 (self.machines.iter()).filter_map(|it| it.session(address, self.now));
-            if let Some(session) = sessions.find(|it| it.state == "established") {
+            let session = sessions.find(|it| it.state == "established");
+            if let Some(counters) = session.and_then(|it| it.counters) {
                 let named =
                     |it: Violation| Violation::new(it.promise, format!("p{number}: {}", it.what));
-                peer.compare_counters(&session.counters).map_err(named)?;
+                peer.compare_counters(&counters).map_err(named)?;
             }
         }
         Ok(())

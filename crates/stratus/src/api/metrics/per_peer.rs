@@ -124,7 +124,7 @@ fn states(text: &mut Text, peers: &[Peer]) {
 
 #[rustfmt::skip]
 fn counters(text: &mut Text, peers: &[Peer]) {
-    let sessions = peers.iter().filter_map(|peer| Some((peer.address, &peer.session.as_ref()?.counters)));
+    let sessions = peers.iter().filter_map(|peer| Some((peer.address, peer.session.as_ref()?.counters.as_ref()?)));
     let directions = sessions.clone().flat_map(|(peer, it)| [(peer, "received", &it.received), (peer, "sent", &it.sent)]);
     let messages = directions.clone().map(|(peer, direction, it)| (peer, vec![("direction", direction)], it.messages));
     text.of_peers("peer_messages_total", "BGP messages on the peer's connection, on whichever nodes", messages);

@@ -51,7 +51,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     peers.retain(|peer| fits(peer, &search));
     if query.sort == Some(PeerOrder::Churn) {
         peers.sort_by_cached_key(|peer| {
-            let counters = peer.session.as_ref().map(|session| &session.counters);
+            let counters = peer.session.as_ref().and_then(|it| it.counters.as_ref());
             Reverse(counters.map(|it| (it.churn_per_minute, it.received.changes())))
         });
     }
