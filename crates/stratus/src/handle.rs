@@ -65,12 +65,25 @@ pub(crate) fn node_stats(parts: Vec<Stats>) -> Stats {
 }
 
 impl Handle {
-    pub(crate) fn note_address(&self, name: &str, address: SocketAddr) {
+    pub(crate) fn note_address(&self, name: &str, address: config::NodeAddress) {
         let mut all = self
             .listening
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         all.insert(name.to_owned(), address);
+    }
+
+    /// A node's `address`, or if that is a name, the IP address at which the node was last linked.
+    pub(crate) fn locate(&self, node: &config::Node) -> Option<SocketAddr> {
+        if let config::NodeAddress::Ip(address) = node.address {
+            return Some(address);
+        }
+        let listening = self
+            .listening
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let address = listening.get(&node.name).unwrap_or(&node.address);
+        self.dialer.get()?.names.last_seen(address)
     }
 
     /// Runs `action` on the control thread.
@@ -122,9 +135,21 @@ impl Handle {
         try_join_all(threads.map(|thread| self.on_worker(thread, action.clone()))).await
     }
 
-    /// The thread that has the sessions of `peer`.
-    pub(crate) fn thread_of(&self, peer: IpAddr) -> usize {
-        (self.threads).of_group(self.threads.group_of(cluster::slot_of(peer)))
+    /// Finds the group of sessions that serves a peer, by this node's present map.
+    pub(crate) async fn groups(&self) -> Result<impl Fn(IpAddr) -> usize, NoAnswer> {
+        let map = self.status().await?.map;
+        let table = map.map(|map| map.slot_table.clone()).unwrap_or_default();
+        Ok(move |peer| self.threads.group_of(table.slot_of(peer)))
+    }
+
+    /// Runs `action` on the thread that has the sessions of `peer`.
+    pub(crate) async fn on_thread_of<T: Send + 'static>(
+        &self,
+        peer: IpAddr,
+        action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
+    ) -> Result<T, NoAnswer> {
+        let thread = self.threads.of_group(self.groups().await?(peer));
+        self.on_worker(thread, action).await
     }
 
     /// This node's figures, and the slots whose sessions they count in full.

@@ -84,6 +84,10 @@ pub(super) enum Question {
     LacksRoom(u64),
     /// The `second_address` on which the node listens.
     SecondAddress,
+    /// Whether it is this node's turn to edit the configuration.
+    MayEdit(NodeId),
+    /// Ends that turn.
+    HasEdited(NodeId),
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -133,7 +137,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             (peers, slots)
         })),
         Question::Peer(peer) => {
-            let info = handle.on_worker(handle.thread_of(peer), move |w, now| {
+            let info = handle.on_thread_of(peer, move |w, now| {
                 Some(w.peer(peer, now)).filter(|it| it.session.is_some() || w.knows_slot_of(peer))
             });
             encode_answer(info.await.and_then(|it| it.ok_or(NoAnswer)))
@@ -199,14 +203,12 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             }))
         }
         Question::Clear(peer, text) => {
-            call(handle, handle.thread_of(peer), move |worker, _| {
-                worker.clear(peer, &text)
-            })
-            .await
+            let clearing = handle.on_thread_of(peer, move |worker, _| worker.clear(peer, &text));
+            encode_answer(clearing.await)
         }
         Question::IsCleared(clearing) => {
-            let thread = handle.thread_of(clearing.peer);
-            call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
+            let answer = handle.on_thread_of(clearing.peer, move |w, _| w.is_cleared(&clearing));
+            encode_answer(answer.await)
         }
         Question::Try(task) => super::nodes::doctor::try_out(api, task)
             .await
@@ -221,6 +223,8 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::SecondAddress => encode(&handle.dialer.get().and_then(|it| it.second_address())),
         Question::Actions => encode(&api.trail.all()),
+        Question::MayEdit(node) => encode(&lock(&api.writers).ask(node, super::now())),
+        Question::HasEdited(node) => encode(&lock(&api.writers).leave(node)),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),
     }

@@ -293,9 +293,9 @@ impl Announcer {
 
 fn terms(node: &config::Node, config: &Config) -> Vec<Terms> {
     // The nodes are different neighbours to the router, so they must not share an identifier.
-    let id = match node.address.ip() {
-        IpAddr::V4(address) => address,
-        IpAddr::V6(_) => Ipv4Addr::from_bits(NodeId::of(&node.name).0 as u32 | 1),
+    let id = match node.address.literal_ip() {
+        Some(IpAddr::V4(address)) => address,
+        _ => Ipv4Addr::from_bits(NodeId::of(&node.name).0 as u32 | 1),
     };
     let through = |&router| {
         Some(Terms {
