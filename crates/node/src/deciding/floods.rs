@@ -183,8 +183,8 @@ impl Floods {
             tracing::debug!(
                 routes,
                 postponed,
-                own.room,
-                self.is_full,
+                room = own.room,
+                is_full = self.is_full,
                 ?level,
                 ?gate,
                 "export debt"

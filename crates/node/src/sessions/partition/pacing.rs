@@ -98,7 +98,12 @@ impl Slots {
         let mut sessions =
             Vec::from_iter(self.sessions().filter(|session| session.is_sent_unicast()));
         let count = sessions.len();
-        sessions.retain(|session| session.sets_export_debt());
+        // Tables that wait on purpose say nothing of export's rate.
+        let holds_first_tables = self.directory.allowance.holds_first_tables;
+        sessions.retain(|session| {
+            session.sets_export_debt()
+                && (!holds_first_tables || session.adj_rib_out().has_first_table())
+        });
         let has_first_table = sessions
             .iter()
             .any(|session| !session.adj_rib_out().has_first_table());
