@@ -10,7 +10,7 @@ A cold start also decided each prefix several times, and sent each result to 2,5
 
 ## What we do
 
-- **One quantity.** The *debt* is the postponed routes and those that prompt clients lack, first tables included, divided by export's rate. It may be 20 s (`flow/export_debt.rs`).
+- **One quantity.** The *debt* is the postponed routes and those that prompt clients lack, first tables included, divided by export's rate. It may be 15 s (`flow/export_debt.rs`).
 - **It is counted at the clients.** At each tick every group of sessions reports 8 peers. The node holds a peer's last two Adj-RIBs-Out against the present Loc-RIB, and the difference is what it has been sent.
   Bytes that TCP has yet to send are taken off in proportion. So the rate covers policies, signatures and links alike. Only ticks in which the peer lacked 1,024 routes count.
 - **Nodes tell each other their room,** as any node's shards postpone for every node's clients.
@@ -29,6 +29,7 @@ A cold start also decided each prefix several times, and sent each result to 2,5
 | Count export's work for a route, and divide by a nominal speed | On paper. A busy machine, signatures or a slow link each change the speed tenfold, and P3 would rest on the guess. |
 | Decide at once what finds the shards full | Built first. In a cold start all sessions spend their first credit together, so the sample met the worst contention, the room stayed small, and `carrier` with 100 clients decided 1.1M of its 1.4M prefixes as they came. It protects nothing either, as those routes have been acknowledged. |
 | Always use the rate of the last 2 s | Built. Small backlogs are sent at half the rate of large ones, so a small room kept itself small: 150,000 routes in `many-talkers`, where export had just sent 378,000 in 24 s. The rate now falls only under a backlog of 4 s. |
+| A debt of 20 s | Built. In `flood_outruns_export.py` with `STALLED=30 TERMS=1000`, other work began on the same four cores as input ended, and the rest took 35 s. |
 | The mean rate of the sampled peers | On paper. Peers with a cheap policy keep up with any flood, and would hide the others. |
 | Hold export for any load, as the study's prototype did | A cluster that needs over 30 s for one table would break P3, and one with a small table in service would stall for a new feed. |
 

@@ -15,8 +15,8 @@ use cluster::NodeId;
 use rib::{AdjRibOut, LocRib, SessionId};
 use serde::{Deserialize, Serialize};
 
-/// The rest of P3's 30 s is for errors of measurement.
-const MOST_DEBT: Duration = Duration::from_secs(20);
+/// Export may then fall to half of its speed, and still keep P3.
+const MOST_DEBT: Duration = Duration::from_secs(15);
 /// So many routes are allowed whatever has been measured. They take 16 s at 4,000 a second.
 const LEAST_ROOM: usize = 1 << 16;
 /// A tick in which peers lacked fewer routes shows the demand, and not the capacity.
@@ -387,7 +387,7 @@ mod tests {
         assert_eq!((bench.most(), bench.meter.room()), (None, LEAST_ROOM));
         bench.run(1, [4000; 3], false);
         bench.run(100, [10; 3], false);
-        assert_eq!(bench.most(), Some(1600));
+        assert_eq!(bench.most(), Some(1200));
     }
 
     /// Bug 149.
@@ -396,11 +396,11 @@ mod tests {
         for [offered, sent] in [[500, 50_000], [50_000, 500]] {
             let mut bench = Bench::new();
             bench.run(10, [10_000, offered, sent], false);
-            assert_eq!(bench.most(), Some(200));
-            assert_eq!(bench.meter.room() / 1000, 105);
+            assert_eq!(bench.most(), Some(150));
+            assert_eq!((bench.meter.room() + 500) / 1000, 55);
             assert_eq!(bench.meter.level(0), Level::Low);
-            assert_eq!(bench.meter.level(100_000), Level::High);
-            assert_eq!(bench.meter.level(110_000), Level::Over);
+            assert_eq!(bench.meter.level(50_000), Level::High);
+            assert_eq!(bench.meter.level(60_000), Level::Over);
         }
     }
 
@@ -409,12 +409,12 @@ mod tests {
         let mut bench = Bench::new();
         bench.run(4, [5000; 3], false);
         bench.run(100, [1000, 0, 0], true);
-        assert_eq!(bench.most(), Some(2000));
+        assert_eq!(bench.most(), Some(1500));
         bench.sessions *= 4;
         bench.run(1, [0; 3], true);
-        assert_eq!(bench.most(), Some(500));
+        assert_eq!(bench.most(), Some(375));
         bench.run(120, [250; 3], false);
-        assert!(bench.most() < Some(110));
+        assert!(bench.most() < Some(85));
     }
 
     #[test]
@@ -422,6 +422,6 @@ mod tests {
         let mut bench = Bench::new();
         bench.run(10, [10_000; 3], false);
         bench.run(200, [2000; 3], false);
-        assert_eq!(bench.most(), Some(4000));
+        assert_eq!(bench.most(), Some(3000));
     }
 }
