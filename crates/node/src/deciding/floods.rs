@@ -112,9 +112,10 @@ impl Floods {
         self.tell(own, view, mesh);
         let total = self.debt.total(view.map.in_service());
         // The others' counts are a tick old, in which a flood can fill the least room several times.
-        let postponed = (total.postponed).max(shards.postponed() * view.map.in_service().count());
+        let gained = shards.postponed().saturating_sub(self.told.postponed);
+        let postponed = total.postponed + gained * view.map.in_service().count();
         // Each new start costs a round a barrier.
-        self.is_full = postponed >= total.room - total.room / 4 * usize::from(self.is_full);
+        self.is_full = postponed >= total.room - total.room / 16 * usize::from(self.is_full);
         Gathering {
             is_full: self.is_full,
             is_prolonged: self.first_load.gathered_for(now).is_some(),
@@ -160,7 +161,9 @@ impl Floods {
                 paths: shards.path_count(),
                 sessions: self.debt.sessions(),
             };
-            self.first_load.tick(sizes, level, now);
+            // Floods that wait for room get none while export is held.
+            let debt = if self.is_full { Level::Over } else { level };
+            self.first_load.tick(sizes, debt, now);
         }
         let is_holding = self.first_load.holds_export();
         if is_holding != was_holding {
