@@ -35,8 +35,28 @@ A cold start also decided each prefix several times, and sent each result to 2,5
 
 That prototype took prompt clients from 35 s to 17.5 with the hold, and to 6.2 with one round, at a tenth of `carrier`'s size.
 
+## Figures
+
+Each is one run on 32 borrowed vCPUs, without LTO, and with a debt of 20 s. Those machines were slow: a join took 2.6 to 5.5 s, against 1.8 on a calm one. No run was made in turns with the old program.
+
+| | rule | result |
+| --- | --- | --- |
+| `carrier --clients 100 --policies 1`, with slow readers five times as fast | overflow | 65 MB of input left after 86 s, on a very busy host |
+| the same | no overflow, no hold, one lane | prompt clients after 31 s. The deciding thread bound the first 14 s, and the paced round the rest. |
+| with its own readers | hold, three lanes | 64 MB of input left after 26 s. Export stayed held while floods waited for room. That is mended, and was not run again. |
+| `carrier` | the same | 310 MB of input left after 50 s. Export managed about 50,000 routes a second, so one table was over the debt. |
+| the referee's `many-talkers` | the rate of the last 2 s | not done after 108 s |
+| the same | the rate falls only under a backlog | 60.5 s, against a must of 40. Export managed about 15,000 routes a second, and was never held. |
+| `kestrel`, input of `withdraw`; `announce` | no overflow | 0.9; 1.2 s. The old program took 2.1 s for each. The whole phases took 10.0 and 7.3 s. |
+
+On four busy cores, `flood_outruns_export.py` was acknowledged after 28 s, and the rest took 9 s.
+
+**So no must is shown to be met.** A cluster that needs more than the debt for one table cannot hold it, and then decides and sends routes several times, which makes export slower still.
+
 ## What is left
 
+- A route counts twice if clients lack it and it is postponed again. The debt should be capped at the number of distinct routes.
+- A sample of small passes shows about half the rate at which whole pages are sent, and the least of all groups and nodes counts. A first load could send a slice of whole pages instead.
 - Clients that have got parts of a table before the hold keep views of their own. A trickle after the hold still voids the cached pages that it touches.
 - The rate is that of the flood's first routes. Later ones can be costlier, and up to two million may have been gathered by then.
 - Each flooding peer still gets 2,000 routes a second, so many together can outrun export.

@@ -25,6 +25,8 @@ In the study's bench, six separate `Shards` imported 4.2 to 4.7 times as fast as
 
 Every node took a step of a round whenever it had credit, and all others followed each step with a proposal. Steps are now 8 ms apart, and a node that hears of one just after its own keeps that for the next.
 
+Neither the lanes nor these steps have been timed by themselves.
+
 ## The price
 
 - An attribute set whose routes lie in several lanes is imported, stored and charged once in each.

@@ -10,7 +10,7 @@
 - Pacing did not wait for a session that was 250 ms behind. If export itself was slow, that was every session, so nothing was paced.
 
 **Fix.** Markers wait for stragglers that read promptly and have a backlog, if over a quarter of a thread's sessions are behind (`slot/pacing.rs`). The shards postpone eight times as many routes as markers have followed in
-the flood's best second, and 65,536 before that is known (`deciding/export_rate.rs`).
+the flood's best second, and 65,536 before that is known (`deciding/export_rate.rs`). [Export debt](../export-debt.md) has since replaced that rule.
 
 | terms in each policy | before: acknowledged after, and the rest took | after |
 | --- | --- | --- |
