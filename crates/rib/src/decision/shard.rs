@@ -23,13 +23,8 @@ use super::{
     sweeps::Review,
 };
 use crate::{
-    LogIndex, PolicyVersion,
-    batch::PartWriter,
-    depths::Depths,
-    family::TableFormat,
-    key_map::{KeyMap, Probe},
-    limits::REVIEWED_PATHS,
-    selection::Choice,
+    LogIndex, PolicyVersion, batch::PartWriter, depths::Depths, family::TableFormat,
+    key_map::KeyMap, limits::REVIEWED_PATHS, selection::Choice,
 };
 
 /// A shard's share of over half a second of 100,000 changes a second.
@@ -484,7 +479,10 @@ impl<F: TableFormat> Shard<F> {
         {
             if review.left.len().is_multiple_of(ROUTES_AHEAD) {
                 let next = review.left.iter().rev().take(ROUTES_AHEAD);
-                prefetch::for_deciding(next.map(|key| (self.probe(key), 1)), store);
+                prefetch::for_deciding(
+                    next.filter_map(|key| Some((self.prefetch_entry(key)?, 1))),
+                    store,
+                );
             }
             reviewed += self.basis.drop_dead(key, self.version, store);
             let Some(entry) = self.entries.get_mut(key) else {
@@ -572,13 +570,13 @@ impl<F: TableFormat> Shard<F> {
     }
 
     #[inline]
-    pub(super) fn probe(&self, key: &F::Key) -> Probe<'_, F, Entry<F>> {
-        self.entries.probe(key)
+    pub(super) fn prefetch_entry(&self, key: &F::Key) -> Option<&Entry<F>> {
+        self.entries.prefetch(key)
     }
 
     #[inline]
-    pub(super) fn probe_path_ids(&self, key: &F::Key) -> Option<Probe<'_, F, PathIds>> {
-        (self.depth > 1).then(|| self.path_ids.probe(key))
+    pub(super) fn prefetch_path_ids(&self, key: &F::Key) -> Option<&PathIds> {
+        (self.depth > 1).then(|| self.path_ids.prefetch(key))?
     }
 
     pub(super) fn paths(&self, key: &F::Key) -> &[Candidate<F::Payload>] {

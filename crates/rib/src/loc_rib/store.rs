@@ -6,6 +6,7 @@
 
 use std::{net::IpAddr, num::NonZeroU32};
 
+use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
@@ -16,7 +17,7 @@ use crate::{
     Decision, Weight,
     family::spread,
     limits::SPARE_VACANCIES,
-    warm::{likely_values, prefetch, prefetch_slice},
+    warm::{likely_value, prefetch, prefetch_slice},
     weight::is_oversized,
 };
 
@@ -287,11 +288,12 @@ impl Store {
     /// Prefetches what [`Store::intern`] will most likely read, for [`WARM_RUN`] decisions at most.
     #[inline]
     pub(super) fn prefetch_for<'d>(&self, decisions: impl Iterator<Item = Decision<'d>>) {
-        let likely = likely_values(decisions.map(|decision| {
+        let mut likely = ArrayVec::<_, WARM_RUN>::new();
+        for decision in decisions {
             let (part, tag) = part_and_tag(decision.hash());
-            (&self.index[part], spread(tag.into()))
-        }));
-        let stored = || likely.iter().flatten().map(|id| &self.stored[id.index()]);
+            likely.extend(likely_value(&self.index[part], spread(tag.into())));
+        }
+        let stored = || likely.iter().map(|id| &self.stored[id.index()]);
         stored().for_each(prefetch);
         stored().for_each(|it| prefetch_slice(&it.bytes));
     }
@@ -458,10 +460,8 @@ impl Store {
         };
         let first = self.vacant.len();
         self.vacant.extend(ids.filter(is_last));
-        let freed = self.vacant[first..]
-            .iter()
-            .map(|id| &self.stored[id.index()]);
-        likely_values(freed.map(|stored| {
+        for id in &self.vacant[first..] {
+            let stored = &self.stored[id.index()];
             prefetch_slice(
                 &stored.bytes[..if stored.is_joint() {
                     stored.bytes.len()
@@ -469,8 +469,8 @@ impl Store {
                     1
                 }],
             );
-            (&self.index[part_of(stored.tag)], stored.hash())
-        }));
+            likely_value(&self.index[part_of(stored.tag)], stored.hash());
+        }
         for at in first..self.vacant.len() {
             self.free(self.vacant[at]);
         }
