@@ -72,6 +72,29 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     running.keep_lowest(Step::PathId, |path| (path.path_id, Reverse(path.session)));
 }
 
+/// The offset of the path that [`eliminate`] would leave. It empties `paths`.
+///
+/// Among paths of one merit, the best by the last steps wins unless it loses by MED. That takes no sorting.
+pub(crate) fn take_winner(paths: &mut Vec<Contender>) -> Option<usize> {
+    (paths.iter()).for_each(|path| planted::spring(Site::BestPath, &path.ties.med.to_be_bytes()));
+    let nearest = *paths.iter().min_by_key(|path| after_med(path))?;
+    let Ties {
+        neighbour_as, med, ..
+    } = nearest.ties;
+    let may_beat_it = |path: &Contender| {
+        path.merit != nearest.merit || { path.ties.neighbour_as } == neighbour_as && {
+            path.ties.med
+        } < med
+    };
+    let mut winner = nearest.offset;
+    if paths.iter().any(may_beat_it) {
+        eliminate(paths, |_, _| {});
+        winner = paths.first()?.offset;
+    }
+    paths.clear();
+    Some(winner)
+}
+
 /// Chooses the paths that ADD-PATH sends, from those that it is offered in the order of the decision process.
 ///
 /// A path is no backup for another with the same next hop, such as its copy from a second reflector.
@@ -238,6 +261,12 @@ fn the_first_few_are_those_that_elimination_leaves_in_turn() {
             let mut running = paths.clone();
             eliminate(&mut running, |_, _| {});
             assert_eq!(running[0].offset, pick);
+            let mut equals = paths.clone();
+            equals.retain(|it| it.merit == running[0].merit);
+            assert_eq!(
+                [paths.clone(), equals].map(|mut it| take_winner(&mut it)),
+                [Some(pick); 2]
+            );
             paths.retain(|it| it.offset != pick);
         }
     }

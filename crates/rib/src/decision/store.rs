@@ -577,8 +577,7 @@ impl Store {
             let mut contenders = std::mem::take(&mut self.contenders);
             let each = leaders.iter().enumerate();
             contenders.extend(each.map(|(offset, path)| self.contender(offset, path)));
-            best::eliminate(&mut contenders, |_, _| {});
-            winner = contenders.pop()?.offset;
+            winner = best::take_winner(&mut contenders)?;
             self.contenders = contenders;
         }
         Some(self.choice(paths.get(winner)?))
