@@ -30,6 +30,8 @@ A term that needs over 64 entries, or has its condition under `not`, is tried fo
 
 What still grows is the set of candidates, which has a bit for each term. Compiling 10,000 terms takes 4 to 11% longer.
 
+On three nodes with 10,000 export terms, changing 20,000 routes fell from 17.8 to 0.4 processor seconds, serving new clients from 10.2 to 0.1, and a change of the configuration from 31.9 to 2.1 (one pair).
+
 ## Two traps
 
 - A stretch of expressions that a path has missed is remembered for the next route with that path. A term that this index has skipped must end the stretch, as the next route may have its community.
