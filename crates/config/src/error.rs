@@ -58,6 +58,12 @@ impl Mistake {
         if let Some(at) = value_of_unknown_key(&excerpt) {
             excerpt.replace_range(at.., HIDDEN);
         }
+        if is_in_a_key_chain(&text[..start], &excerpt) {
+            excerpt.replace_range(
+                excerpt.find('=').map_or(0, |at| at + 1)..,
+                &format!(" {HIDDEN}"),
+            );
+        }
         if continues_a_value(text, start)
             || is_among_passwords(&text[..start])
             || may_end_a_password(&text[..start], &excerpt)
@@ -153,6 +159,13 @@ fn value_of_unknown_key(line: &str) -> Option<usize> {
     })
 }
 
+/// Any value there may be a password in the wrong place.
+fn is_in_a_key_chain(above: &str, line: &str) -> bool {
+    let header = above.lines().rfind(|it| it.trim_start().starts_with('['));
+    let is_below = header.is_some_and(|it| it.contains("key_chain")) && !line.starts_with('[');
+    is_below || line.starts_with("key_chain") && (header.is_none() || line.contains(['.', '{']))
+}
+
 /// Whether the line that begins at `start` has a value, or the rest of one, whose key is further up. It may be a password.
 fn continues_a_value(text: &str, start: usize) -> bool {
     use TokenKind::{Comment, Equals, Newline, Whitespace};
@@ -178,7 +191,8 @@ fn is_among_passwords(above: &str) -> bool {
             TokenKind::Comment | TokenKind::Newline | TokenKind::Whitespace
         )
     }) {
-        let follows_key = before[1] == "=" && before[0].to_ascii_lowercase().contains("pass");
+        let follows_key = before[1] == "="
+            && (before[0].to_ascii_lowercase().contains("pass") || before[0] == "key_chain");
         match token.kind() {
             LeftSquareBracket | LeftCurlyBracket if depth > 0 || follows_key => depth += 1,
             RightSquareBracket | RightCurlyBracket => depth = depth.saturating_sub(1),

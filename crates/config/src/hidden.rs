@@ -24,22 +24,22 @@ fn places(text: &str) -> Result<Vec<Place>, Error> {
     let document = DeTable::parse(text).map_err(|error| Error::from_toml(&error, text))?;
     let section = |name: &str| document.get_ref().get(name).map(|it| it.get_ref());
     let mut all = Vec::new();
-    let mut note = |table: &DeValue, key: &str, owner: &dyn Fn() -> String| {
-        all.extend(table.get(key).map(|value| Place {
+    let mut note = |table: &DeValue, owner: &dyn Fn() -> String| {
+        all.extend(table.get("password").map(|value| Place {
             owner: owner(),
             span: value.span(),
             is_hidden: value.get_ref().as_str() == Some(HIDDEN),
         }));
     };
     if let Some(steering) = section("steering") {
-        note(steering, "password", &|| "[steering]".to_owned());
+        note(steering, &|| "[steering]".to_owned());
     }
     for (name, group) in section("group")
         .and_then(DeValue::as_table)
         .into_iter()
         .flatten()
     {
-        note(group.get_ref(), "password", &|| format!("[group.{name}]"));
+        note(group.get_ref(), &|| format!("[group.{name}]"));
     }
     for peer in section("peer")
         .and_then(DeValue::as_array)
@@ -51,9 +51,20 @@ fn places(text: &str) -> Result<Vec<Place>, Error> {
             .and_then(|it| it.get_ref().as_str())
             .unwrap_or_default();
         let name = || peer_range(address).map_or(address.to_owned(), peer_name);
-        note(peer.get_ref(), "password", &|| {
-            format!("the peer {}", name())
-        });
+        note(peer.get_ref(), &|| format!("the peer {}", name()));
+    }
+    for (name, chain) in section("key_chain")
+        .and_then(DeValue::as_table)
+        .into_iter()
+        .flatten()
+    {
+        let keys = chain
+            .get_ref()
+            .get("key")
+            .and_then(|it| it.get_ref().as_table());
+        for (id, key) in keys.into_iter().flatten() {
+            note(key.get_ref(), &|| format!("key {id} of [key_chain.{name}]"));
+        }
     }
     all.sort_by_key(|it| it.span.start);
     Ok(all)
@@ -140,10 +151,7 @@ mod tests {
             ("10.0.0.9", "new"),
         ] {
             let group = &config.peer(peer.parse().unwrap()).unwrap().group;
-            assert_eq!(
-                group.password.as_ref().unwrap().as_bytes(),
-                secret.as_bytes()
-            );
+            assert_eq!(group.keys().next().unwrap().as_ref(), secret.as_bytes());
         }
     }
 

@@ -11,7 +11,7 @@ use toml::de::DeTable;
 use crate::error::{Error, Mistake};
 use crate::{bgpq4, secret};
 
-/// A key that names a file, in some section or in each of its entries.
+/// A key that names a file, in some section, in each of its entries, or in each `key` of those.
 struct Reference {
     section: &'static str,
     key: &'static str,
@@ -22,7 +22,7 @@ struct Reference {
     remedy: &'static str,
 }
 
-const REFERENCES: [Reference; 5] = [
+const REFERENCES: [Reference; 6] = [
     Reference {
         section: "prefix_set",
         key: "file",
@@ -40,6 +40,7 @@ const REFERENCES: [Reference; 5] = [
     password_file("group"),
     password_file("peer"),
     password_file("steering"),
+    password_file("key_chain"),
 ];
 
 const fn password_file(section: &'static str) -> Reference {
@@ -62,10 +63,12 @@ pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<Str
         let section = section.and_then(|section| section.get_ref().as_table());
         let named = section.into_iter().flat_map(DeTable::values);
         let entries = named.chain(listed.into_iter().flatten());
-        for entry in entries
-            .filter_map(|entry| entry.get_ref().as_table())
-            .chain(section)
-        {
+        let entries = Vec::from_iter(entries.filter_map(|entry| entry.get_ref().as_table()));
+        let chained = (entries.iter()).filter_map(|entry| entry.get("key")?.get_ref().as_table());
+        let keys = chained
+            .flat_map(DeTable::values)
+            .filter_map(|it| it.get_ref().as_table());
+        for entry in entries.iter().copied().chain(keys).chain(section) {
             if let Some((key, value)) = entry.get_key_value(reference.key)
                 && let Some(name) = value.get_ref().as_str()
                 && !entry.contains_key(reference.becomes)

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::longest::Longest;
-use crate::{Mode, NextHop, Policy, PrivateAs, Role, Secret, fingerprint};
+use crate::{Key, KeyChain, Mode, NextHop, Policy, PrivateAs, Role, Secret, fingerprint};
 
 /// The one router that peers see.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,8 +153,8 @@ pub struct Group {
     pub warn_at_prefixes: u32,
     /// For how many seconds a peer that has passed a limit is refused (RFC 4486).
     pub hold_down: u32,
-    /// The TCP-MD5 key.
-    pub password: Option<Secret>,
+    /// The keys that its peers may sign with, if they must sign.
+    pub keys: Option<Arc<KeyChain>>,
     /// How many hops away a peer may be (RFC 5082).
     pub ttl_security: Option<u8>,
     /// The most data in one TCP segment.
@@ -215,6 +215,17 @@ impl Group {
         self.allows_fewer_prefixes_than(other)
             || hops(self) < hops(other)
             || self.send_hold_time < other.send_hold_time
+            || other.keys().any(|it| !self.accepts_key(Some(it)))
+    }
+
+    /// The keys that its peers may sign with, the preferred first.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> + Clone {
+        self.keys.iter().flat_map(|it| it.keys())
+    }
+
+    /// Whether a session may sign with `key`, or be unsigned if there is none.
+    pub fn accepts_key(&self, key: Option<&Key>) -> bool {
+        key.map_or(self.keys.is_none(), |key| self.keys().any(|it| it == key))
     }
 
     /// Whether one of its limits on prefixes is lower than that of `other`.

@@ -66,6 +66,11 @@ impl Overrides<'_> {
             return Ok(None);
         };
         if let DeValue::Table(table) = merged.get_mut() {
+            // Either takes the place of the other.
+            const SIGNING: [&str; 2] = ["password", "key_chain"];
+            if own.iter().any(|it| SIGNING.contains(&&**it.0.get_ref())) {
+                SIGNING.iter().for_each(|&key| _ = table.remove(key));
+            }
             merge(table, own.iter().cloned().collect());
         }
         let merged = Group::deserialize(ValueDeserializer::from(merged));

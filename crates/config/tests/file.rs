@@ -293,8 +293,7 @@ fn only_what_the_ends_agreed_on_resets_a_session() {
         ("64500", "64501", false, true),
     ] {
         let (old, new) = (base(), changed(from, to).unwrap());
-        let resets = ["198.19.0.9", "198.19.7.7"]
-            .map(|p| old.session_fingerprint(ip(p)) != new.session_fingerprint(ip(p)));
+        let resets = ["198.19.0.9", "198.19.7.7"].map(|p| Config::changes_terms(&old, &new, ip(p)));
         assert_eq!(resets, [client, external], "{to}");
         let listed = Config::diff(&old, &new).resets.len();
         assert_eq!(listed, usize::from(client) + usize::from(external), "{to}");
@@ -578,7 +577,7 @@ fn a_password_can_live_in_a_file_that_others_cannot_read() {
     set_permissions(&key, Permissions::from_mode(0o600)).unwrap();
     let config = Config::parse(Config::load(&file).unwrap().text()).unwrap();
     let group = &config.peers().next().unwrap().1.group;
-    assert_eq!(group.password.as_ref().unwrap().as_bytes(), b"se\"same");
+    assert_eq!(group.keys().next().unwrap().as_ref(), b"se\"same");
     assert!(!config.public_text().contains("same"));
 
     // As Windows saves it.

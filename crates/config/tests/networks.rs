@@ -343,13 +343,8 @@ fn a_peers_password_and_a_list_of_numbers_travel_with_the_text() {
         [[peer]]\naddress = '10.0.0.1'\ngroup = 'g'\npassword_file = 'key'";
     let loaded = Config::load(write("main.toml", &format!("{ROUTER}{rest}"))).unwrap();
     let travelled = Config::parse(loaded.text()).unwrap();
-    let password = travelled
-        .peer(ip("10.0.0.1"))
-        .unwrap()
-        .group
-        .password
-        .clone();
-    assert_eq!(password.unwrap().as_bytes(), b"hunter2");
+    let group = &travelled.peer(ip("10.0.0.1")).unwrap().group;
+    assert_eq!(group.keys().next().unwrap().as_ref(), b"hunter2");
     assert!(travelled.text().contains("[112, 3333]"));
 }
 

@@ -102,9 +102,8 @@ pub fn note_idle(diff: &mut Diff, sessions: &BTreeSet<IpAddr>) {
 /// The sessions among these `peers` that a change of peers' entries ends, in order of address.
 pub fn ended_sessions([old, new]: [&Config; 2], peers: &[PeerInfo]) -> Vec<IpAddr> {
     let ends = |peer: &&PeerInfo| {
-        let [before, after] = [old, new].map(|it| it.session_fingerprint(peer.address));
         let is_open = (peer.session.as_ref()).is_some_and(|it| it.state != "closing");
-        is_open && before.is_some() && before != after || unfit(old, new, peer).is_some()
+        is_open && Config::changes_terms(old, new, peer.address) || unfit(old, new, peer).is_some()
     };
     let ended = BTreeSet::from_iter(peers.iter().filter(ends).map(|it| it.address));
     Vec::from_iter(ended)
@@ -137,12 +136,26 @@ pub fn tightened(old: &Config, new: &Config) -> BTreeSet<IpNet> {
 /// The reset of a running session that `new` does not allow, unless the two files show it already.
 pub fn unfit(old: &Config, new: &Config, peer: &PeerInfo) -> Option<Reset> {
     let (address, session) = (peer.address, peer.session.as_ref()?);
-    let is_listed = old.session_fingerprint(address) != new.session_fingerprint(address);
-    let unfit = new.why_unfit(address, &session.conduct)?;
+    let is_listed = Config::changes_terms(old, new, address);
+    let reason = match new.why_unfit(address, &session.conduct) {
+        Some(unfit) => unfit.to_string(),
+        None => format!(
+            "it signs with key {}, which is removed",
+            dropped_key(old, new, peer)?
+        ),
+    };
     (!is_listed && session.state != "closing").then(|| Reset {
         peers: address.into(),
-        reason: unfit.to_string(),
+        reason,
     })
+}
+
+/// The id of the key that a session still signs with, if `new` keeps only others of its chain.
+pub fn dropped_key(old: &Config, new: &Config, peer: &PeerInfo) -> Option<u8> {
+    let session = peer.session.as_ref().filter(|it| it.state != "closing")?;
+    let id =
+        (session.conduct.key_id).filter(|&it| Config::drops_key(old, new, peer.address, it))?;
+    (!Config::changes_terms(old, new, peer.address)).then_some(id)
 }
 
 #[cfg(test)]

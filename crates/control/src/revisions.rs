@@ -56,7 +56,7 @@ pub struct Proposal {
     /// It comes in a header, as the author's name does.
     #[serde(skip)]
     pub file: Option<File>,
-    /// Overwrite whatever has changed since. Disabled peers stay disabled.
+    /// Overwrite whatever has changed since, and remove keys that are in use. Disabled peers stay disabled.
     #[serde(default)]
     pub force: bool,
     /// Roll the change back unless it is confirmed within so many seconds.

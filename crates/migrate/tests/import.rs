@@ -80,7 +80,7 @@ fn peers_have_what_they_inherited_and_what_they_overrode() {
             families,
             ["ipv4", "ipv6", "evpn"][..if text == BIRD { 2 } else { 3 }]
         );
-        assert_eq!(peer("10.0.0.1").group.password.is_some(), text != JUNOS);
+        assert_eq!(peer("10.0.0.1").group.keys.is_some(), text != JUNOS);
         assert!(config.peer(ip("10.0.0.3")).is_none() && config.peer(ip("10.0.0.4")).is_none());
         assert_eq!(
             peer("10.0.0.1").group.graceful_restart,

@@ -76,7 +76,7 @@ impl ReplayBuffer {
         let is_genuine = || {
             let peer = config.peer(packet.segment.src.ip());
             packet.segment.payload.len() <= LONGEST_RESET_BYTES
-                && segments::check(packet, peer, peer.and_then(segments::password)).is_ok()
+                && segments::check(packet, peer).is_ok()
         };
         Self::keeps(&packet.segment)
             && (!packet.segment.flags.contains(tcp::Flags::RST) || is_genuine())

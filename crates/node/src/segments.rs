@@ -4,7 +4,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use config::{Config, Peer};
+use config::{Config, Key, Peer};
 use serde::{Deserialize, Serialize};
 use tcp::RoughPosition;
 use wire::{Layout, Mac, Packet};
@@ -70,9 +70,8 @@ impl Outbound {
         }
     }
 
-    /// A segment outside any session, which is signed as the peer is configured now.
-    pub(crate) fn to_peer(transmit: tcp::Transmit, peer: Option<&Peer>) -> Outbound {
-        Outbound::Segment(transmit, peer.and_then(password).map(Arc::from))
+    pub(crate) fn signed(transmit: tcp::Transmit, key: Option<&Key>) -> Outbound {
+        Outbound::Segment(transmit, key.map(Key::secret).cloned())
     }
 }
 
@@ -102,33 +101,39 @@ pub(crate) enum Refusal {
     NeedlesslySigned,
 }
 
-/// Whether a packet is whole, signed as the peer must sign it (RFC 2385), and from near enough
-/// (RFC 5082).
-pub(crate) fn check(
+/// Whether a packet outside any session is whole, signed as the peer must sign it (RFC 2385), and from
+/// near enough (RFC 5082). Returns its key, with which it is to be answered.
+pub(crate) fn check<'a>(
+    packet: &Packet<'_>,
+    peer: Option<&'a Peer>,
+) -> Result<Option<&'a Key>, Refusal> {
+    check_with(
+        packet,
+        peer,
+        peer.into_iter().flat_map(|it| it.group.keys()),
+    )
+}
+
+/// The same with these `keys`. If there is none, the packet must be unsigned.
+pub(crate) fn check_with<'a>(
     packet: &Packet<'_>,
     peer: Option<&Peer>,
-    password: Option<&[u8]>,
-) -> Result<(), Refusal> {
+    keys: impl Iterator<Item = &'a Key>,
+) -> Result<Option<&'a Key>, Refusal> {
     if peer.is_some_and(|peer| !peer.group.accepts_ttl(packet.ttl)) {
         return Err(Refusal::TooFar { ttl: packet.ttl });
     }
-    if packet.verify(password) {
-        return Ok(());
+    let mut keys = keys.peekable();
+    match (keys.peek().is_some(), packet.is_signed()) {
+        (true, true) => (packet.find_key(keys).map(Some)).ok_or(Refusal::WronglySigned),
+        (true, false) => Err(Refusal::Unsigned),
+        (false, true) => Err(Refusal::NeedlesslySigned),
+        (false, false) => (packet.verify(None).then_some(None)).ok_or(Refusal::Damaged),
     }
-    Err(match (password, packet.is_signed()) {
-        (Some(_), true) => Refusal::WronglySigned,
-        (Some(_), false) => Refusal::Unsigned,
-        (None, true) => Refusal::NeedlesslySigned,
-        (None, false) => Refusal::Damaged,
-    })
 }
 
-pub(crate) fn password(peer: &Peer) -> Option<&[u8]> {
-    Some(peer.group.password.as_ref()?.as_bytes())
-}
-
-pub(crate) fn tcp_settings(password: Option<&[u8]>, mtu: u16) -> tcp::Settings {
-    let signed = password.is_some();
+pub(crate) fn tcp_settings(key: Option<&Key>, mtu: u16) -> tcp::Settings {
+    let signed = key.is_some();
     tcp::Settings { mtu, signed }
 }
 

@@ -235,7 +235,7 @@ async function refreshPeer() {
     ["Refused SYN", peer.refused_connection], ["Held down", peer.hold_down?.reason],
     ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
     ["Hold time", session?.hold_time_s], ["Families", session?.families.join(", ")], ["Not agreed", unagreed?.join(", ")],
-    ["Capabilities", session?.capabilities.join(", ")], ["Owner", peer.owner],
+    ["Capabilities", session?.capabilities.join(", ")], ["TCP-MD5", session?.key], ["Owner", peer.owner],
   ];
   byId("peer-address").textContent = address;
   fill("peer-facts", [], facts.filter(([, value]) => value != null && value !== "")

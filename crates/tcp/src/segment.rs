@@ -127,6 +127,21 @@ impl Transmit {
         }
     }
 
+    /// The first of the segments that it is cut into.
+    pub fn first_segment(&self) -> Transmit {
+        let mut first = self.clone();
+        let mut room = usize::from(self.mss);
+        if self.payload_len() > room {
+            first.flags -= Flags::FIN | Flags::PSH;
+            first.payload.retain(|piece| {
+                piece.truncate(room);
+                room -= piece.len();
+                !piece.is_empty()
+            });
+        }
+        first
+    }
+
     /// How many bytes of data it carries.
     pub fn payload_len(&self) -> usize {
         self.payload.iter().map(Bytes::len).sum()

@@ -43,6 +43,8 @@ pub enum Feature {
     Bfd,
     /// Under the least memory budget, a peer leaks while clients are stalled.
     Budget,
+    /// Peers change their TCP-MD5 keys on live connections, in the middle of a fault.
+    Keys,
 }
 
 impl Feature {
@@ -64,7 +66,7 @@ impl Feature {
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages => 60,
-            Self::Budget => 15,
+            Self::Budget | Self::Keys => 15,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
         (0..self as usize).for_each(|_| _ = dice.any());

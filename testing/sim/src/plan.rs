@@ -14,7 +14,7 @@ use crate::{
     backbone::Extras,
     check::memory::BUDGET_MIB,
     features::{Feature, LONG_SEEDS},
-    network::router,
+    network::{frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
     time::{Dice, micros, seconds},
@@ -113,7 +113,7 @@ impl Profile {
         format!("{:?}{}{bulk}", self.sieve, self.mark.unwrap_or(0))
     }
 
-    fn group_keys(&self) -> String {
+    fn group_keys(&self, chain: &[usize]) -> String {
         let role = match self.role {
             Role::Client => "role = 'client'",
             Role::NonClient => "role = 'non-client'",
@@ -131,7 +131,7 @@ impl Profile {
         if let Some(send) = self.add_path {
             keys += &format!("\nadd_path = {{ receive = true, send = {send} }}");
         }
-        keys + &self.extras.group_keys()
+        keys + &self.extras.group_keys(chain)
     }
 
     /// The families in which its routes have path ids.
@@ -185,6 +185,8 @@ pub(crate) struct Revision {
     /// A community that import gives to external routes, and export takes off. A peer can read
     /// one only if a route was imported under one revision and exported under another.
     pub(crate) label: Option<u32>,
+    /// Which of the [`KEYS`] the chain of the peers that sign has. If none, they have a `password`.
+    pub(crate) chain: Vec<usize>,
 }
 
 impl Revision {
@@ -221,6 +223,7 @@ pub(crate) struct Plan {
     pub(crate) deferral_time: Option<Duration>,
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
+    pub(crate) changes_keys: bool,
     /// The router's next hops.
     pub(crate) vips: Vec<Ipv4Addr>,
     pub(crate) wake_peers: bool,
@@ -276,6 +279,7 @@ impl Plan {
             deferral_time: has(Feature::Outages).then(|| seconds(dice.pick(&[30, 45]))),
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
+            changes_keys: has(Feature::Keys),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -330,6 +334,14 @@ impl Plan {
         }
         if plan.has_bfd {
             plan.draw_bfd(dice);
+        }
+        for peer in plan
+            .peers
+            .iter_mut()
+            .step_by(2)
+            .filter(|_| plan.changes_keys)
+        {
+            peer.extras.signs = true;
         }
         plan
     }
@@ -442,6 +454,12 @@ impl Plan {
         if self.has_budget {
             line(format!("[memory]\nbudget_mib = {BUDGET_MIB}"));
         }
+        for &key in &revision.chain {
+            line(format!(
+                "[key_chain.all.key.{key}]\npassword = '{}'",
+                KEYS[key]
+            ));
+        }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {
             let marks = revision.mark.into_iter().chain(peer.mark);
@@ -466,7 +484,7 @@ impl Plan {
         for (number, peer) in peers.iter().enumerate() {
             line(format!("[[peer]]\naddress = '{}'", peer.end()));
             line(format!("group = 'p{number}'\n[group.p{number}]"));
-            line(peer.group_keys());
+            line(peer.group_keys(&revision.chain));
             if self.has_budget {
                 line("hold_down = 30".into());
             }

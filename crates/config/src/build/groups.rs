@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bgp::{Families, Family};
 
-use super::{DEFAULT_MAX_SESSIONS, Parts, check_password};
+use super::{DEFAULT_MAX_SESSIONS, Parts};
 use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
 use crate::longest::Longest;
@@ -53,7 +53,7 @@ fn check_limits(group: &file::Group) -> Checked<()> {
         let remedy = "set `graceful_restart = true`, or leave this out";
         require(group.graceful_restart, seconds, problem, remedy)?;
     }
-    check_password(group.password.as_ref(), group.password_file.as_ref())
+    Ok(())
 }
 
 /// RFC 9687 sections 4.4 and 6.
@@ -144,7 +144,7 @@ fn group(
         max_prefixes_in: memory::max_prefixes_in(written, families)?,
         warn_at_prefixes: memory::warn_at_prefixes(written)?,
         hold_down: written.hold_down.unwrap_or(memory::DEFAULT_HOLD_DOWN_S),
-        password: written.password.as_deref().cloned(),
+        keys: crate::keys::of_group(written, &parts.key_chains)?,
         ttl_security: written.ttl_security.as_deref().copied(),
         tcp_mss: written.tcp_mss.as_deref().copied(),
         tcp_sack_prompt: written.tcp_sack_prompt.unwrap_or(false),

@@ -11,10 +11,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use crate::check::{Checked, as_number, one_of_each_family, require};
-use crate::file::{self, At, File};
+use crate::file::{self, File};
+use crate::keys::{self, KeyChains};
 use crate::overrides::Overrides;
 use crate::policy::{Age, Policies, Strictness};
-use crate::secret::{HIDDEN, Secret};
 use crate::{Config, Footprint, Group, LocationId, Router, location, memory, timing};
 use groups::peers;
 use nodes::{nodes, steering};
@@ -28,6 +28,7 @@ const DEFAULT_MAX_SESSIONS: u32 = 100_000;
 struct Parts<'a> {
     policies: Policies<'a>,
     locations: BTreeMap<&'a str, LocationId>,
+    key_chains: KeyChains<'a>,
     strictness: Strictness,
     router: &'a Router,
     /// Those made so far: the file's, and the copies for peers that differ.
@@ -57,6 +58,7 @@ pub(crate) fn config(
     let mut parts = Parts {
         policies: Policies::new(file, text, strictness, most_bytes)?,
         locations: location::ids(&file.igp)?,
+        key_chains: keys::chains(&file.key_chain)?,
         strictness,
         router: &router,
         groups: Vec::new(),
@@ -132,26 +134,4 @@ fn disabled_peers(written: &file::Router) -> Checked<BTreeMap<IpAddr, String>> {
         *message.ok_or_else(|| peer.mistake("this is not a disabled peer", remedy))? = text.clone();
     }
     Ok(peers)
-}
-
-fn check_password(password: Option<&At<Secret>>, file: Option<&At<String>>) -> Checked<()> {
-    if let Some(file) = file {
-        return Err(match password {
-            Some(_) => file.mistake("there is a `password` too", "keep one of them"),
-            None => file.mistake(
-                "a configuration that is given as text cannot name a file",
-                "use `stratus config apply FILE`, which reads the password in",
-            ),
-        });
-    }
-    if let Some(password) = password {
-        let fits = (1..=80).contains(&password.as_bytes().len());
-        let problem = "a TCP-MD5 key has 1 to 80 bytes";
-        require(fits, password, problem, "choose another, or leave it out")?;
-        let real = password.as_bytes() != HIDDEN.as_bytes();
-        let problem = "this is the stand-in that Stratus shows instead of a secret";
-        let remedy = "put the real one back; only `stratus config apply` can do without it";
-        require(real, password, problem, remedy)?;
-    }
-    Ok(())
 }

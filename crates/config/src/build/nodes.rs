@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use super::check_password;
 use crate::check::{Checked, as_number, one_of_each_family, range, require, two_of_each_family};
 use crate::file::{self, At, File};
+use crate::keys::check_password;
 use crate::{Mode, Node, NodeAddress, Router, Steering};
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);

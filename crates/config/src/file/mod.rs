@@ -137,6 +137,8 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) peer: Vec<Peer>,
     #[serde(default)]
+    pub(crate) key_chain: BTreeMap<At<String>, KeyChain>,
+    #[serde(default)]
     pub(crate) prefix_set: BTreeMap<At<String>, PrefixSet>,
     #[serde(default)]
     pub(crate) as_set: BTreeMap<At<String>, AsSet>,
@@ -330,6 +332,27 @@ pub(crate) struct DefaultOriginate {
     pub(crate) policy: Option<At<Names>>,
 }
 
+/// TCP-MD5 keys that are all accepted, so that peers can change theirs one by one.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct KeyChain {
+    /// One to three keys, by ids from 0 to 255.
+    #[serde(default)]
+    pub(crate) key: BTreeMap<At<String>, Key>,
+    /// The id of the key that we try first when we open a connection. Default: the highest.
+    pub(crate) preferred: Option<At<u8>>,
+}
+
+/// One key of a chain.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Key {
+    /// Its secret, of 1 to 80 bytes.
+    pub(crate) password: Option<At<Secret>>,
+    /// A file that holds that secret, relative to this one. Other users must have no access to it.
+    pub(crate) password_file: Option<At<String>>,
+}
+
 /// Settings that peers share.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -395,6 +418,8 @@ pub(crate) struct Group {
     pub(crate) password: Option<At<Secret>>,
     /// A file that holds that key, relative to this one. Other users must have no access to it.
     pub(crate) password_file: Option<At<String>>,
+    /// The entry of `key_chain` whose keys they may sign with, in place of a `password`.
+    pub(crate) key_chain: Option<At<String>>,
     /// How many hops away a peer may be (RFC 5082).
     pub(crate) ttl_security: Option<At<u8>>,
     /// The most data in one TCP segment, in both directions. Default: what the interface carries.

@@ -97,7 +97,7 @@ fn a_password_is_imported_only_if_it_is_known() {
     assert_listed(&junos(r#"GROUP authentication-key "a\"b""#), "key");
     assert!(
         exact(&bird("define MD5 = \"a\";", "password MD5; ipv4;"), PEER)
-            .password
+            .keys
             .is_some()
     );
 }

@@ -271,6 +271,8 @@ pub struct SessionInfo {
     pub router_id: Option<Ipv4Addr>,
     /// The hold time agreed on.
     pub hold_time_s: Option<u16>,
+    /// The TCP-MD5 key that it signs with: "password", or such as "key 2 of clients".
+    pub key: Option<String>,
     /// The families agreed on.
     pub families: Vec<String>,
     /// Those that our OPEN had, and the peer's lacked.

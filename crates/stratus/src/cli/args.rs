@@ -323,7 +323,7 @@ pub(super) struct ChangeOptions {
     /// The same for a revision from `config history`, which no restore uses again
     #[arg(long, value_name = "REVISION", conflicts_with = "if_version")]
     pub(super) if_revision: Option<String>,
-    /// Overwrite whatever has changed since. A peer that `peer disable` has shut down stays so
+    /// Overwrite whatever has changed since, and remove keys that are in use. A peer that `peer disable` has shut down stays so
     #[arg(long, conflicts_with_all = ["if_version", "if_revision"])]
     pub(super) force: bool,
     /// Apply a file even if the table or a peer loses over 10% of its prefixes, and more than ten. Without a number any loss is allowed, and the file is not tried first

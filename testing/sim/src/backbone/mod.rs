@@ -12,7 +12,7 @@ use bgp::{
 };
 
 use crate::{
-    network::frame::{KEY, TTL},
+    network::frame::{KEYS, TTL},
     peer::BfdFate,
     plan::{Profile, Role},
     time::{Dice, seconds},
@@ -31,6 +31,8 @@ const ONLY_TO_CUSTOMER: [u8; 3] = [0xc0, 35, 4];
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Extras {
     pub(crate) signs: bool,
+    /// Which of the [`KEYS`] it then has.
+    pub(crate) key: usize,
     /// The cluster takes nothing of its from further away.
     pub(crate) ttl_security: bool,
     pub(crate) graceful: bool,
@@ -112,9 +114,17 @@ impl Extras {
         }
     }
 
-    pub(crate) fn group_keys(&self) -> String {
+    pub(crate) fn key(&self) -> Option<usize> {
+        self.signs.then_some(self.key)
+    }
+
+    /// The cluster accepts the keys of this `chain`, or else only the first of all, as a `password`.
+    pub(crate) fn group_keys(&self, chain: &[usize]) -> String {
         let keys = [
-            self.signs.then(|| format!("\npassword = '{KEY}'")),
+            self.signs.then(|| match chain {
+                [] => format!("\npassword = '{}'", KEYS[0]),
+                _ => "\nkey_chain = 'all'".to_owned(),
+            }),
             (self.ttl_security).then(|| format!("\nttl_security = {}", u8::MAX - TTL + 1)),
             (self.vpn)
                 .then(|| "\nfamilies = ['ipv4', 'ipv6', 'vpnv4', 'evpn', 'rt-constrain']".into()),

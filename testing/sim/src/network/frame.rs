@@ -16,8 +16,8 @@ use super::discovery::Discovery;
 
 pub(crate) type Mac = [u8; 6];
 
-/// The password of the peers that sign, and the TTL with which peers' packets arrive.
-pub(crate) const KEY: &str = "secret";
+/// The keys that peers sign with, at first the first, and the TTL with which peers' packets arrive.
+pub(crate) const KEYS: [&str; 3] = ["secret", "second", "the third"];
 pub(crate) const TTL: u8 = 63;
 
 const SIGNATURE_HEAD: [u8; 4] = [1, 1, 19, 18];
@@ -35,8 +35,8 @@ pub(crate) struct Packet {
     pub(crate) rst: bool,
     pub(crate) window: u16,
     pub(crate) ttl: u8,
-    /// It has the right signature.
-    pub(crate) signed: bool,
+    /// Which of the [`KEYS`] its signature is right for.
+    pub(crate) key: Option<usize>,
     pub(crate) options: Vec<TcpOptionElement>,
     pub(crate) payload: Bytes,
 }
@@ -53,7 +53,7 @@ impl Packet {
             rst: false,
             window: 0,
             ttl: TTL,
-            signed: false,
+            key: None,
             options: Vec::new(),
             payload: Bytes::new(),
         }
@@ -64,7 +64,7 @@ impl Packet {
         (header.syn, header.fin, header.rst) = (self.syn, self.fin, self.rst);
         (header.ack, header.acknowledgment_number) = (self.ack.is_some(), self.ack.unwrap_or(0));
         header.set_options(&self.options).expect("few options");
-        if self.signed {
+        if let Some(key) = self.key {
             let own = header.options.as_slice().to_vec();
             let options = |digest: [u8; 16]| [&SIGNATURE_HEAD[..], &digest, &own].concat();
             header
@@ -75,6 +75,7 @@ impl Packet {
                 self.to.ip(),
                 &header.to_bytes(),
                 &self.payload,
+                key,
             );
             header.set_options_raw(&options(digest)).expect("as many");
         }
@@ -129,7 +130,7 @@ pub(super) fn octets(address: IpAddr) -> Vec<u8> {
 }
 
 /// RFC 2385, section 2.0, with the pseudo-header of RFC 8200 section 8.1 for IPv6.
-fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8]) -> [u8; 16] {
+fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8], key: usize) -> [u8; 16] {
     let [high, low] = ((header.len() + payload.len()) as u16).to_be_bytes();
     let rest = match from {
         IpAddr::V4(_) => vec![0, 6, high, low],
@@ -142,15 +143,15 @@ fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8]) -> [u8; 16
         &[0, 0],
         &header[18..20],
         payload,
-        KEY.as_bytes(),
+        KEYS[key].as_bytes(),
     ];
     Md5::digest(parts.concat()).into()
 }
 
-fn is_signed(from: IpAddr, to: IpAddr, tcp: &TcpSlice) -> bool {
-    let given = tcp.options().strip_prefix(&SIGNATURE_HEAD);
-    given.is_some_and(|given| {
-        given.starts_with(&signature(from, to, tcp.header_slice(), tcp.payload()))
+fn key_of(from: IpAddr, to: IpAddr, tcp: &TcpSlice) -> Option<usize> {
+    let given = tcp.options().strip_prefix(&SIGNATURE_HEAD)?;
+    (0..KEYS.len()).find(|&key| {
+        given.starts_with(&signature(from, to, tcp.header_slice(), tcp.payload(), key))
     })
 }
 
@@ -172,6 +173,7 @@ impl fmt::Display for Packet {
             seq,
             ack,
             window,
+            key,
             ..
         } = self;
         let flags = [(self.syn, " SYN"), (self.fin, " FIN"), (self.rst, " RST")];
@@ -181,7 +183,7 @@ impl fmt::Display for Packet {
         let len = self.payload.len();
         write!(
             f,
-            "{from} > {to}{flags} seq {seq} len {len} ack {ack:?} window {window}"
+            "{from} > {to}{flags} seq {seq} len {len} ack {ack:?} window {window} key {key:?}"
         )
     }
 }
@@ -281,7 +283,7 @@ pub(crate) fn parse(frame: &Bytes) -> Option<Contents> {
             rst: tcp.rst(),
             window: tcp.window_size(),
             ttl,
-            signed: is_signed(from, to, &tcp),
+            key: key_of(from, to, &tcp),
             options: options(&tcp),
             payload: frame.slice_ref(tcp.payload()),
         })),

@@ -299,7 +299,17 @@ impl Peer {
         });
     }
 
+    pub(crate) fn change_key(&mut self, key: usize) {
+        self.profile.extras.key = key;
+        if let Some(session) = &mut self.session {
+            session.tcp.key = self.profile.extras.key();
+        }
+    }
+
     pub(crate) fn handle_packet(&mut self, packet: &Packet, at: &mut Surroundings) {
+        if packet.key != self.profile.extras.key() {
+            return;
+        }
         let calls = packet.syn && packet.ack.is_none() && packet.to.port() == BGP_PORT;
         let answers =
             self.heard().is_none() && (at.now >= self.away_until || self.accepts_while_away);

@@ -200,7 +200,7 @@ impl Peer {
             let mut reset = tcp.header();
             reset.rst = true;
             match extras.signs && (!extras.ttl_security || at.dice.percent(50)) {
-                true => reset.signed = false,
+                true => reset.key = None,
                 false => reset.ttl -= 1,
             }
             at.out.push(reset);

@@ -35,7 +35,8 @@ pub(crate) struct Tcp {
     remote_isn: u32,
     segment_size: usize,
     flight_segments: usize,
-    signs: bool,
+    /// It can change on a live connection, as on Linux.
+    pub(super) key: Option<usize>,
 
     written: Vec<u8>,
     acked: usize,
@@ -66,7 +67,7 @@ impl Tcp {
             remote_isn: 0,
             segment_size: peer.segment_size,
             flight_segments: peer.flight_segments,
-            signs: peer.extras.signs,
+            key: peer.extras.key(),
             written: Vec::new(),
             acked: 0,
             next: 0,
@@ -299,7 +300,7 @@ impl Tcp {
         let mut packet = Packet::new(self.local, self.remote, number(self.next, self.local_isn));
         packet.ack = Some(number(self.received.len(), self.remote_isn));
         packet.window = self.room() as u16;
-        packet.signed = self.signs;
+        packet.key = self.key;
         if let Some((&start, _)) = self.ahead.first_key_value() {
             let reach = |end: usize, (&at, bytes): (&usize, &Bytes)| match at <= end {
                 true => end.max(at + bytes.len()),
@@ -326,7 +327,7 @@ fn number(offset: usize, isn: u32) -> u32 {
 /// The answer to a packet for which there is no connection.
 pub(super) fn refuse(packet: &Packet) -> Option<Packet> {
     let mut reset = Packet::new(packet.to, packet.from, packet.ack.unwrap_or(0));
-    (reset.rst, reset.signed) = (true, packet.signed);
+    (reset.rst, reset.key) = (true, packet.key);
     reset.ack = packet.ack.is_none().then(|| packet.seq.wrapping_add(1));
     (!packet.rst).then_some(reset)
 }

@@ -7,6 +7,7 @@
 mod dead_peers;
 mod dismissals;
 mod faults;
+mod keys;
 mod leaks;
 mod levers;
 mod operations;
@@ -74,6 +75,9 @@ impl Script {
         self.begin()?;
         for _ in 0..self.dice.within(1..4) {
             self.round()?;
+        }
+        if self.world.plan.changes_keys {
+            self.change_keys()?;
         }
         if self.world.plan.backbone && self.dice.percent(20) {
             self.outstay_restart_time()?;

@@ -37,7 +37,7 @@ use crate::clock::RELAY_TIME;
 use crate::directory::{Directory, Flow};
 use crate::rack_peers::{Arrival, RackPeers};
 use crate::replay_buffer::ReplayBuffer;
-use crate::segments::{self, BGP_PORT, TTL, Via, layout, password, tcp_settings};
+use crate::segments::{self, BGP_PORT, TTL, Via, layout, tcp_settings};
 use crate::view::{self, View};
 use admission::Admission;
 use carrier::Carrier;
@@ -248,14 +248,15 @@ impl VipPort {
     }
 
     fn answer_with_cookie(&mut self, frame: &[u8], packet: &Packet<'_>, peer: &Peer) {
-        let (syn, password) = (&packet.segment, password(peer));
+        let syn = &packet.segment;
         if syn.dst.port() == BGP_PORT
-            && segments::check(packet, Some(peer), password).is_ok()
+            && let Ok(signed_with) = segments::check(packet, Some(peer))
             && self.directory.has_room_for(syn.src.ip()).is_ok()
             && let Some(key) = self.directory.cookie_key(Flow::new(syn.dst, syn.src))
         {
             let mtu = segments::mtu_for(peer, syn.src.ip(), self.forwarding_table().interface.mtu);
-            let answer = key.answer(syn, tcp_settings(password, mtu));
+            let password = signed_with.map(AsRef::as_ref);
+            let answer = key.answer(syn, tcp_settings(signed_with, mtu));
             self.port
                 .reply(frame, answer, TTL, password, &mut self.outgoing);
         }

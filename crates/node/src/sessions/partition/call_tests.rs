@@ -371,7 +371,8 @@ fn a_call_of_ours_across_a_new_password_leaves_room_for_the_signature() {
         call.step().pop()
     });
     call.password = Some(b"new");
-    let (syn, settings) = (syn.unwrap(), tcp_settings(call.password, 1500));
+    let key = call.password.map(|it| config::Key::Md5(it.into()));
+    let (syn, settings) = (syn.unwrap(), tcp_settings(key.as_ref(), 1500));
     call.peer = Connection::accept(&syn.as_segment(&[]), ISN, settings, call.now);
     call.converse(3);
     let session = call.worker.slots().sessions().next().unwrap();

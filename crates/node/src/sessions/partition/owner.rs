@@ -8,7 +8,6 @@ use cluster::{Birth, SlotId};
 use config::Config;
 use rand::rngs::StdRng;
 use rib::SessionId;
-use tcp::Transmit;
 use wire::Packet;
 
 use super::catch_up::CatchUp;
@@ -28,7 +27,7 @@ use crate::directory::{Directory, Flow};
 use crate::flow::ack_pause::Held;
 use crate::messages::feed::{Feed, Read};
 use crate::messages::{Ticket, ToExporting};
-use crate::segments::{self, BGP_PORT, Outbound, Refusal, password};
+use crate::segments::{self, BGP_PORT, Outbound, Refusal};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
 use crate::sessions::read_indexes::ReadIndexes;
@@ -61,7 +60,7 @@ pub(crate) struct Owner {
     pub(super) passes_held: Ticket,
     /// Resets for connections that we do not know, each with the batch that must commit first. If
     /// we have been deposed, the connection may be the new owner's, and that batch never commits.
-    resets: VecDeque<(u64, Transmit)>,
+    resets: VecDeque<(u64, Outbound)>,
     resets_allowed: usize,
     /// The nodes have not been told the present list of connections.
     pub(super) listing_changed: bool,
@@ -206,7 +205,7 @@ impl Owner {
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
-        segments::check(packet, Some(peer), password(peer))?;
+        let key = segments::check(packet, Some(peer))?;
         // Until the journal has the end of a connection, none may follow it between the same ports.
         // The next owner would take the old one up, and the peer would send no second reset.
         let is_in_the_way = |it: &Session| {
@@ -221,11 +220,11 @@ impl Owner {
         let is_live = |it: &Session| it.fsm.established().is_some() && it.fsm.has_connection();
         let handshake = self.handshakes.find(segment.dst, segment.src);
         if let Some(handshake) = handshake.filter(|it| !it.disowns(segment)) {
-            handshake.handle_packet(packet, now);
+            handshake.handle_packet(packet, key, now);
         } else if segment.is_syn() && segment.dst.port() == BGP_PORT && may_call() {
             directory.has_room_for(segment.src.ip())?;
-            if let Some(cookie) = self.handshakes.accept(segment, peer, mtu, rng, now) {
-                out.packets.push(Outbound::to_peer(cookie, Some(peer)));
+            if let Some(cookie) = self.handshakes.accept(segment, (peer, key), mtu, rng, now) {
+                out.packets.push(Outbound::signed(cookie, key));
             }
         } else if let Some(live) = self.sessions.find(segment.src.ip(), is_live)
             && self.handshakes.is_cookie(segment)
@@ -233,12 +232,13 @@ impl Owner {
             // A flood can guess a cookie, so one never displaces a session. A peer that really has
             // restarted answers the probe with a reset, and then sends this segment again.
             self.sessions[live].probe(now);
-        } else if !(may_call() && self.handshakes.redeem(packet, peer, mtu, now))
+        } else if !(may_call() && self.handshakes.redeem(packet, (peer, key), mtu, now))
             && let Some(reset) = segment.reset_reply()
             && self.resets_allowed > 0
         {
             self.resets_allowed -= 1;
-            self.resets.push_back((self.journal.last() + 1, reset));
+            self.resets
+                .push_back((self.journal.last() + 1, Outbound::signed(reset, key)));
         }
         Ok(())
     }
@@ -490,8 +490,7 @@ impl Owner {
             feeder.broadcast(Feed::CutOff(cause));
         }
         while let Some((_, reset)) = self.resets.pop_front_if(|(batch, _)| *batch <= committed) {
-            let peer = view.config.peer(reset.dst.ip());
-            out.packets.push(Outbound::to_peer(reset, peer));
+            out.packets.push(reset);
         }
         any
     }

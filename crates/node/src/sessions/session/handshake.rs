@@ -7,11 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::SlotId;
-use config::{Config, Peer};
+use config::{Config, Key, Peer};
 use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -19,8 +18,9 @@ use rib::SessionId;
 use tcp::{Connection, CookieKey, Event, Segment, TagKey, Transmit};
 use wire::Packet;
 
+use super::signer::Signer;
 use crate::directory::TAGGING_SLOT;
-use crate::segments::{BGP_PORT, Outbound, mtu_for, password, tcp_settings};
+use crate::segments::{BGP_PORT, Outbound, mtu_for, tcp_settings};
 use crate::sessions::journal::{Batch, Origin, Record};
 use crate::view::View;
 
@@ -60,6 +60,7 @@ pub(crate) struct Handshakes {
 
 pub(crate) struct Handshake {
     tcp: Connection,
+    signer: Signer,
     dialed: bool,
     is_from_cookie: bool,
     started: Instant,
@@ -74,7 +75,9 @@ impl Handshake {
         self.tcp.disowns(segment)
     }
 
-    pub(crate) fn handle_packet(&mut self, packet: &Packet<'_>, now: Instant) {
+    /// The packet is signed with `key`.
+    pub(crate) fn handle_packet(&mut self, packet: &Packet<'_>, key: Option<&Key>, now: Instant) {
+        self.signer = Signer::new(key);
         let before = self.tcp.headway();
         self.tcp.handle_segment(&packet.segment, now);
         if self.tcp.headway() > before {
@@ -92,19 +95,19 @@ impl Handshakes {
     pub(crate) fn accept(
         &mut self,
         syn: &Segment<'_>,
-        peer: &Peer,
+        (peer, key): (&Peer, Option<&Key>),
         mtu: u16,
         rng: &mut StdRng,
         now: Instant,
     ) -> Option<Transmit> {
-        let settings = tcp_settings(password(peer), mtu_for(peer, syn.src.ip(), mtu));
+        let settings = tcp_settings(key, mtu_for(peer, syn.src.ip(), mtu));
         let calls = || self.list.iter().filter(|h| !h.dialed);
         let own = calls().filter(|h| h.tcp.remote().ip() == syn.src.ip());
         if own.count() >= PER_PEER || calls().count() >= PER_SLOT {
             return Some(self.cookie_keys[0]?.answer(syn, settings));
         }
         let isn = self.choose_isn(syn.dst, syn.src, rng);
-        self.add(Connection::accept(syn, isn, settings, now), false, now);
+        self.add(Connection::accept(syn, isn, settings, now), key, false, now);
         None
     }
 
@@ -127,7 +130,7 @@ impl Handshakes {
     pub(crate) fn redeem(
         &mut self,
         packet: &Packet<'_>,
-        peer: &Peer,
+        (peer, key): (&Peer, Option<&Key>),
         mtu: u16,
         now: Instant,
     ) -> bool {
@@ -138,9 +141,9 @@ impl Handshakes {
         // A forged SYN from the same port may have begun a handshake. None has ended, or the
         // segment would have gone to it.
         (self.list).retain(|h| (h.tcp.local(), h.tcp.remote()) != (ack.dst, ack.src));
-        let settings = tcp_settings(password(peer), mtu_for(peer, ack.src.ip(), mtu));
+        let settings = tcp_settings(key, mtu_for(peer, ack.src.ip(), mtu));
         let tcp = Connection::redeem(opened, ack, settings, now);
-        let handshake = self.add(tcp, false, now);
+        let handshake = self.add(tcp, key, false, now);
         handshake.is_from_cookie = true;
         handshake.ttl = (!ack.payload.is_empty()).then_some(packet.ttl);
         true
@@ -182,7 +185,8 @@ impl Handshakes {
     pub(crate) fn handle_config(&mut self, old: &Config, new: &Config) {
         self.list.retain(|h| {
             let peer = h.tcp.remote().ip();
-            h.session.is_some() || old.session_fingerprint(peer) == new.session_fingerprint(peer)
+            let has_key = (new.peer(peer)).is_some_and(|it| it.group.accepts_key(h.signer.key()));
+            h.session.is_some() || has_key && !Config::changes_terms(old, new, peer)
         });
     }
 
@@ -211,15 +215,23 @@ impl Handshakes {
         self.dial_at.insert(remote, now + pause);
         let local = SocketAddr::new(local, rng.random_range(49152..=u16::MAX));
         let remote = SocketAddr::new(remote, BGP_PORT);
-        let settings = tcp_settings(password(peer), mtu_for(peer, remote.ip(), mtu));
+        let key = peer.group.keys().next();
+        let settings = tcp_settings(key, mtu_for(peer, remote.ip(), mtu));
         let isn = self.choose_isn(local, remote, rng);
         let tcp = Connection::connect(local, remote, isn, settings, now);
-        self.add(tcp, true, now);
+        self.add(tcp, key, true, now);
     }
 
-    fn add(&mut self, tcp: Connection, dialed: bool, started: Instant) -> &mut Handshake {
+    fn add(
+        &mut self,
+        tcp: Connection,
+        key: Option<&Key>,
+        dialed: bool,
+        started: Instant,
+    ) -> &mut Handshake {
         self.list.push(Handshake {
             tcp,
+            signer: Signer::new(key),
             dialed,
             is_from_cookie: false,
             started,
@@ -246,7 +258,7 @@ impl Handshakes {
             }
             let origin = match handshake.tcp.poll_event() {
                 None => return now < handshake.started + CONNECT_RETRY,
-                Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, is_restarting, view),
+                Some(Event::Opened(tcp)) => origin(tcp, handshake, is_restarting, view),
                 Some(_) => None,
             };
             let spent = self.spent[0].len();
@@ -308,30 +320,37 @@ impl Handshakes {
         out: &mut Vec<Outbound>,
         now: Instant,
     ) -> Option<Instant> {
-        for Handshake { tcp, .. } in &mut self.list {
+        for Handshake { tcp, signer, .. } in &mut self.list {
+            let had = out.len();
             while let Some(transmit) = tcp.poll_transmit(now) {
-                let segment = Outbound::to_peer(transmit, config.peer(tcp.remote().ip()));
-                out.push(match tcp.stalls().checked_sub(1) {
-                    Some(turn) => segment.relayed(turn as usize),
-                    None => segment,
-                });
+                signer.configure(config.peer(tcp.remote().ip()));
+                signer.sign(transmit, false, out, now);
+            }
+            if let Some(turn) = tcp.stalls().checked_sub(1) {
+                let segments = out.split_off(had).into_iter();
+                out.extend(segments.map(|it| it.relayed(turn as usize)));
             }
         }
         self.list.iter().filter_map(|h| h.tcp.deadline()).min()
     }
 }
 
-fn origin(tcp: tcp::Opened, dialed: bool, is_restarting: bool, view: &View) -> Option<Origin> {
+fn origin(
+    tcp: tcp::Opened,
+    handshake: &Handshake,
+    is_restarting: bool,
+    view: &View,
+) -> Option<Origin> {
     let (address, config) = (tcp.remote.ip(), &view.config);
     let terms = config.session_fingerprint(address)?;
     let peer = config.peer(address)?;
     let open = super::opening::our_open(config, &peer.group, is_restarting);
     Some(Origin {
         tcp,
-        dialed,
+        dialed: handshake.dialed,
         open,
         terms,
-        password: password(peer).map(Arc::from),
+        key: handshake.signer.key().cloned(),
         tcp_mss: peer.group.tcp_mss,
     })
 }

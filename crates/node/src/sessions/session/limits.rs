@@ -9,7 +9,7 @@ use super::{Event, Fsm, Replica};
 use crate::sessions::journal::{HoldDown, Record};
 
 /// What `config diff` judges a session by, and so what a change must judge it by too (P7).
-pub(super) fn conduct(replica: &Replica, fsm: &Fsm) -> Conduct {
+pub(super) fn conduct(replica: &Replica, fsm: &Fsm, peer: Option<&Peer>) -> Conduct {
     let offer = (replica.origin.open.capabilities.graceful_restart)
         .and_then(|it| it.long_lived)
         .filter(|_| fsm.agreement().is_none_or(|it| it.dialect.takes_stale));
@@ -18,6 +18,7 @@ pub(super) fn conduct(replica: &Replica, fsm: &Fsm) -> Conduct {
         prefixes: ByFamily::from_fn(|it| replica.routes.live_len_of(it) as u64),
         ttl: replica.ttl.filter(|_| fsm.has_connection()),
         bfd_ttl: (replica.bfd.as_ref().map(|it| it.theirs.ttl)).filter(|_| fsm.has_connection()),
+        key_id: (replica.origin.key.as_ref()).and_then(|key| peer?.group.keys.as_ref()?.id_of(key)),
         stalled_s: stalled_s(replica),
         long_lived: offer.unwrap_or_default().families(),
     }
@@ -62,8 +63,13 @@ impl Replica {
 /// The Cease for a session that `config` would not have opened as it is.
 pub(super) fn outdated_by(config: &Config, replica: &Replica) -> Option<Notification> {
     let address = replica.peer();
+    let has_key = |it: &Peer| it.group.accepts_key(replica.origin.key.as_ref());
     match config.session_fingerprint(address) {
-        Some(terms) if terms == replica.origin.terms => None,
+        Some(terms)
+            if terms == replica.origin.terms && config.peer(address).is_some_and(has_key) =>
+        {
+            None
+        }
         Some(_) => Some(Notification::cease(Cease::ConfigurationChange)),
         None => Some(match config.router.disabled_peers.get(&address) {
             Some(message) => Notification::shutdown(message),
@@ -78,7 +84,7 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
     let is_lowered = at.peer.is_some_and(|now| {
         before.is_some_and(|before| now.group.allows_fewer_prefixes_than(&before.group))
     });
-    let mut conduct = conduct(at.replica, at.fsm);
+    let mut conduct = conduct(at.replica, at.fsm, at.peer);
     // After a move, the routes are judged only once the replay has made them whole.
     if !is_lowered {
         (conduct.least_max_prefixes, conduct.prefixes) = Default::default();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use config::Config;
+use config::{Config, Key};
 use handover::{Result, narrow, parse, refused, session::State};
 use rib::{Chunk, SessionId};
 
@@ -101,7 +101,7 @@ impl Replica {
             dialed,
             open: _,
             terms: _,
-            password,
+            key,
             tcp_mss,
         } = &self.origin;
         let &tcp::Opened {
@@ -129,7 +129,7 @@ impl Replica {
             local_scale: local_scale.into(),
             remote_scale: remote_scale.into(),
             sack,
-            md5_key: password.as_deref().map(Bytes::copy_from_slice),
+            md5_key: (key.as_ref()).map(|Key::Md5(secret)| Bytes::copy_from_slice(secret)),
             is_dialed: *dialed,
             parsed,
             input: Bytes::copy_from_slice(self.input.from(parsed)),
@@ -247,7 +247,7 @@ fn read_origin(it: &handover::Connection, our_open: &[u8], config: &Config) -> R
         tcp,
         dialed: it.is_dialed,
         open,
-        password: it.md5_key.as_deref().map(Into::into),
+        key: it.md5_key.as_deref().map(|secret| Key::Md5(secret.into())),
     })
 }
 

@@ -38,7 +38,7 @@ pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
 pub(crate) fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> Session {
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
-        password: None,
+        key: None,
         tcp_mss: None,
         tcp: tcp::Opened {
             local: (config.router.addresses[0], BGP_PORT).into(),

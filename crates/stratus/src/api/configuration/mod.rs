@@ -411,6 +411,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     }
     let terms = old.terms(&asked, &new)?;
     old.require_none_undone(&undone_by(&asked, &old, &new).await?)?;
+    if from_file && !asked.force {
+        api.require_dropped_keys_unused(&old.config, &new).await?;
+    }
     let authorship = Authorship {
         origin: asked.origin(),
         ..by_command()

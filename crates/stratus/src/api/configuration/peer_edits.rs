@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use super::convergence::patience;
 use super::parsing::{aside, read_new};
 use super::preview::{Extent, MOST_LOSS_PERCENT};
+use super::resets::{NAMED_SESSIONS, listed};
 use super::{by_command, outcome};
 use crate::api::model::{Effects, Outcome, PeerChange};
 use crate::api::routes::tables::TAKEOVER_TIME;
@@ -28,9 +29,8 @@ use crate::api::{Api, Failure, Reply, audit};
 
 /// Some 20,000 entries. They take thirty times as much before anybody can ask whether the node has room.
 const LARGEST_BODY_BYTES: usize = 2 << 20;
-/// So many peers are named in the history and the audit trail, and so many sessions in a refusal.
+/// So many peers are named in the history and the audit trail.
 const NAMED_PEERS: usize = 4;
-const NAMED_SESSIONS: usize = 20;
 
 pub(crate) async fn put_one(
     State(api): State<Api>,
@@ -261,13 +261,4 @@ fn in_words(edit: &PeerEdit, asked: &PeerChange) -> [String; 2] {
         format!("peer {command}{force} {peers}"),
         printable_comment(&comment),
     ]
-}
-
-fn listed(all: impl ExactSizeIterator<Item = String>, most: usize) -> String {
-    let more = all.len().saturating_sub(most);
-    let first = Vec::from_iter(all.take(most)).join(", ");
-    match more {
-        0 => first,
-        _ => format!("{first} and {more} more"),
-    }
 }

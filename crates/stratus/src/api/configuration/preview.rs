@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bgp::{Dialect, Families, Family};
 use config::Config;
+use control::resets::dropped_key;
 use node::observe::{PeerInfo, SessionInfo};
 use rib::SHARDS;
 use rib::inspect::{Counts, Findings, Kind, Preview};
@@ -215,7 +216,7 @@ fn fate([old, new]: [&Config; 2], peer: &PeerInfo, session: &SessionInfo) -> Fat
     let is_cut_off = old.reaches(address.into()) && !new.reaches(address.into());
     if is_cut_off || new.why_unfit(address, &session.conduct).is_some() {
         Fate::Leaves
-    } else if old.session_fingerprint(address) == new.session_fingerprint(address) {
+    } else if !Config::changes_terms(old, new, address) && dropped_key(old, new, peer).is_none() {
         Fate::Stays
     } else {
         // A peer that is away has no OPEN, and the reset ends its stale routes.

@@ -3,13 +3,16 @@
 //! Two files tell most of that. But a limit that is tightened ends only the sessions that are past
 //! it, and only their owners know which those are.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::{NodeId, SLOTS};
-use config::{Config, Diff, Reset};
-use control::resets::{Holdings, Tally, add_risks, at_risk_without, note_idle, tightened, unfit};
+use config::{Config, Diff, Group, Reset};
+use control::resets::{
+    Holdings, Tally, add_risks, at_risk_without, dropped_key, note_idle, tightened, unfit,
+};
 use futures_util::future::{OptionFuture, join};
 use node::observe::{PeerInfo, Stats};
 use tokio::time::{Instant, timeout};
@@ -18,7 +21,48 @@ use super::parsing::aside;
 use crate::api::questions::{DEAD_NODE_TIMEOUT, Question};
 use crate::api::{Api, Failure};
 
+/// So many sessions are named in a refusal.
+pub(super) const NAMED_SESSIONS: usize = 20;
+
+/// The first few of `all`, and how many are left out.
+pub(super) fn listed(all: impl ExactSizeIterator<Item = String>, most: usize) -> String {
+    let more = all.len().saturating_sub(most);
+    let first = Vec::from_iter(all.take(most)).join(", ");
+    match more {
+        0 => first,
+        _ => format!("{first} and {more} more"),
+    }
+}
+
 impl Api {
+    /// A key that leaves a chain is meant to be out of use. Its peers would be reset, and could not return.
+    pub(super) async fn require_dropped_keys_unused(
+        &self,
+        old: &Config,
+        new: &Config,
+    ) -> Result<(), Failure> {
+        let drops_some = |(was, is): (&Group, &Group)| {
+            let kept = was.keys().filter(|it| is.accepts_key(Some(it))).count();
+            (1..was.keys().count()).contains(&kept)
+        };
+        if !Config::groups_across(old, new).any(drops_some) {
+            return Ok(());
+        }
+        let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?.into_iter();
+        let users = peers.filter_map(|it| Some((it.address, dropped_key(old, new, &it)?)));
+        let users = BTreeMap::from_iter(users).into_iter();
+        match listed(
+            users.map(|(peer, id)| format!("{peer} (key {id})")),
+            NAMED_SESSIONS,
+        ) {
+            none if none.is_empty() => Ok(()),
+            users => Err(Failure::conflict(format!(
+                "nothing was changed, as this removes a key with which peers still sign: {users}; \
+                 change their keys first, or add --force to reset them"
+            ))),
+        }
+    }
+
     /// The difference, with the running sessions that `new` does not allow.
     pub(crate) async fn diff(&self, old: &Arc<Config>, new: &Arc<Config>) -> Result<Diff, Failure> {
         let both = (old.clone(), new.clone());

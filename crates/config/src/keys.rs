@@ -1,0 +1,158 @@
+//! The keys with which sessions are signed.
+//!
+//! A session uses one key at a time, and accepts every key of its chain. A `password` is a chain of one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::check::{Checked, require, resolve};
+use crate::file::{self, At};
+use crate::secret::{HIDDEN, Secret};
+
+/// While the key of a silent peer is in doubt, each retransmission is sent with every key.
+const MOST_KEYS: usize = 3;
+
+/// All that it takes to sign. A journal holds this, and not an id, as a session's last segments outlive its chain.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Key {
+    /// RFC 2385.
+    Md5(Arc<[u8]>),
+}
+
+impl Key {
+    /// The secret, for signing with.
+    pub fn secret(&self) -> &Arc<[u8]> {
+        let Key::Md5(secret) = self;
+        secret
+    }
+}
+
+impl AsRef<[u8]> for Key {
+    fn as_ref(&self) -> &[u8] {
+        self.secret()
+    }
+}
+
+impl std::fmt::Debug for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(HIDDEN)
+    }
+}
+
+/// The keys that a group's peers may use. There is at least one.
+#[derive(Clone, Debug)]
+pub struct KeyChain {
+    /// Its name in the file, unless it stands for a `password`.
+    pub name: Option<String>,
+    /// Each with its id, the preferred first.
+    keys: Vec<(u8, Key)>,
+}
+
+impl KeyChain {
+    /// The preferred first, with which we open a connection.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &Key> + Clone {
+        self.keys.iter().map(|it| &it.1)
+    }
+
+    /// The key with this id.
+    pub fn key(&self, id: u8) -> Option<&Key> {
+        self.keys.iter().find(|it| it.0 == id).map(|it| &it.1)
+    }
+
+    /// The id under which the file has `key`. A `password` has none.
+    pub fn id_of(&self, key: &Key) -> Option<u8> {
+        let found = self.keys.iter().find(|it| it.1 == *key);
+        self.name.as_ref().and(found).map(|it| it.0)
+    }
+}
+
+pub(crate) type KeyChains<'a> = BTreeMap<&'a str, Arc<KeyChain>>;
+
+pub(crate) fn chains(written: &BTreeMap<At<String>, file::KeyChain>) -> Checked<KeyChains<'_>> {
+    let each = written.iter();
+    each.map(|(name, it)| Ok((name.as_str(), Arc::new(chain(name, it)?))))
+        .collect()
+}
+
+fn chain(name: &At<String>, written: &file::KeyChain) -> Checked<KeyChain> {
+    let mut keys = Vec::<(u8, Key)>::new();
+    for (word, key) in &written.key {
+        // Any other spelling would let two entries have one id. The word is not quoted, as it may be a password.
+        let id = word
+            .parse::<u8>()
+            .ok()
+            .filter(|it| it.to_string() == **word);
+        let remedy = "write it like `key.1.password_file = \"first.key\"`";
+        let id =
+            id.ok_or_else(|| name.mistake("a key's id must be a number from 0 to 255", remedy))?;
+        check_password(key.password.as_ref(), key.password_file.as_ref())?;
+        let password = (key.password.as_deref())
+            .ok_or_else(|| word.mistake("this key has no password", remedy))?;
+        keys.push((id, md5(password)));
+    }
+    let problem = format!("a key chain has 1 to {MOST_KEYS} keys");
+    let remedy = "list the keys that peers use now, and the next one";
+    require(
+        (1..=MOST_KEYS).contains(&keys.len()),
+        name,
+        &problem,
+        remedy,
+    )?;
+    let preferred = written.preferred.as_deref().copied();
+    keys.sort_by_key(|&(id, _)| std::cmp::Reverse((Some(id) == preferred, id)));
+    if let Some(id) = &written.preferred {
+        let remedy = "name one of its keys, or leave this out";
+        require(keys[0].0 == **id, id, "the chain has no such key", remedy)?;
+    }
+    Ok(KeyChain {
+        name: Some(name.to_string()),
+        keys,
+    })
+}
+
+fn md5(password: &Secret) -> Key {
+    Key::Md5(password.as_bytes().into())
+}
+
+pub(crate) fn of_group(group: &file::Group, chains: &KeyChains) -> Checked<Option<Arc<KeyChain>>> {
+    check_password(group.password.as_ref(), group.password_file.as_ref())?;
+    match (&group.key_chain, &group.password) {
+        (Some(name), Some(_)) => Err(name.mistake(
+            "there is a `password` too",
+            "make that password a key of the chain",
+        )),
+        (Some(name), None) => resolve("key_chain", name, chains).map(Some),
+        (None, password) => Ok(password.as_deref().map(|it| {
+            let keys = vec![(0, md5(it))];
+            Arc::new(KeyChain { name: None, keys })
+        })),
+    }
+}
+
+/// Checks a `password`, beside which no `password_file` may be left.
+pub(crate) fn check_password(
+    password: Option<&At<Secret>>,
+    file: Option<&At<String>>,
+) -> Checked<()> {
+    if let Some(file) = file {
+        return Err(match password {
+            Some(_) => file.mistake("there is a `password` too", "keep one of them"),
+            None => file.mistake(
+                "a configuration that is given as text cannot name a file",
+                "use `stratus config apply FILE`, which reads the password in",
+            ),
+        });
+    }
+    if let Some(password) = password {
+        let fits = (1..=80).contains(&password.as_bytes().len());
+        let problem = "a TCP-MD5 key has 1 to 80 bytes";
+        require(fits, password, problem, "choose another, or leave it out")?;
+        let real = password.as_bytes() != HIDDEN.as_bytes();
+        let problem = "this is the stand-in that Stratus shows instead of a secret";
+        let remedy = "put the real one back; only `stratus config apply` can do without it";
+        require(real, password, problem, remedy)?;
+    }
+    Ok(())
+}
