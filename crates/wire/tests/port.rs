@@ -306,6 +306,19 @@ fn a_signed_transmit_is_cut_into_segments_that_verify_only_with_the_key() {
     );
 }
 
+#[test]
+fn the_key_of_a_segment_is_found_among_several() {
+    let now = Instant::now();
+    let sent = transmit(gateways()[1], service()[1], 2_500);
+    let first = sent.first_segment();
+    let whole = send(&mut informed_router(now), sent, Some(b"key"), now);
+    let frames = send(&mut informed_router(now), first, Some(b"key"), now);
+    assert_eq!(frames, whole[..1]);
+    let packet = packet(&mut node(NODE), &frames[0]).unwrap();
+    assert_eq!(packet.find_key(["ke", "keys", "key"]), Some("key"));
+    assert_eq!(packet.find_key(["ke", "keys", ""]), None);
+}
+
 /// A frame from the router to the service address of each family, with no offload.
 macro_rules! from_router {
     ($v4:ident $v4_args:tt, $v6:ident $v6_args:tt, $payloads:expr) => {{

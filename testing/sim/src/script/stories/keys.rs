@@ -1,5 +1,7 @@
 //! A peer changes its TCP-MD5 key on a live connection.
 
+use std::cell::Cell;
+
 use super::tell;
 use crate::{
     check::require,
@@ -18,33 +20,34 @@ fn all_sign(plan: &mut Plan) {
 #[test]
 fn a_session_outlives_its_owner_at_each_step_of_a_change() {
     // The owner dies before the peer has used its new key, with the record on its way, and after it.
-    for (peer, delay) in [
+    const DEATHS: [(usize, u64); 5] = [
         (CLIENT, 0),
         (SOURCE, 150),
         (SOURCE, 400),
         (SOURCE, 20_000),
         (CLIENT, 300_000),
-    ] {
-        tell(3, all_sign, |script| {
-            script.die_while_chain_becomes(&[0, 1])?;
-            script.set_chain(&[0, 1])?;
-            let owner = script.owner_of(peer);
-            script
-                .world
-                .peers
-                .iter_mut()
-                .for_each(|it| it.change_key(1));
-            script.world.flap(SOURCE)?;
-            script.world.run_for(micros(delay))?;
-            script.kill(owner);
-            script.world.run_for(HEARD_WITHIN)?;
-            script.start_all()?;
-            script.wait_until(crate::script::is_settled)?;
-            script.die_while_chain_becomes(&[1])?;
-            script.set_chain(&[1])?;
-            script.world.run_for(seconds(10))
-        });
-    }
+    ];
+    let tellings = Cell::new(0);
+    tell(3, all_sign, |script| {
+        let (peer, delay) = DEATHS[tellings.replace(tellings.get() + 1) % DEATHS.len()];
+        script.die_while_chain_becomes(&[0, 1])?;
+        script.set_chain(&[0, 1])?;
+        let owner = script.owner_of(peer);
+        script
+            .world
+            .peers
+            .iter_mut()
+            .for_each(|it| it.change_key(1));
+        script.world.flap(SOURCE)?;
+        script.world.run_for(micros(delay))?;
+        script.kill(owner);
+        script.world.run_for(HEARD_WITHIN)?;
+        script.start_all()?;
+        script.wait_until(crate::script::is_settled)?;
+        script.die_while_chain_becomes(&[1])?;
+        script.set_chain(&[1])?;
+        script.world.run_for(seconds(10))
+    });
 }
 
 /// Routers log each wrong signature.
