@@ -17,7 +17,7 @@ use cluster::{
 };
 use node::{
     BfdOrder, BfdOutput, Handover, Liveness, Threads, UplinkNews, UplinkOrder, Worker,
-    observe::Stats,
+    observe::{SessionInfo, Stats},
 };
 
 use crate::{
@@ -212,6 +212,7 @@ impl Machine {
             doubts_id: false,
             is_standalone: settings.nodes.len() == 1,
             settings,
+            first_slots: node::first_slots,
             disk: self.disk.file.clone(),
             // No call is refused here.
             called_within: Default::default(),
@@ -259,6 +260,12 @@ impl Machine {
     pub(crate) fn stats(&self, now: Time) -> Stats {
         let workers = self.process.iter().flat_map(|it| &it.workers);
         Stats::sum(workers.map(|it| it.stats(self.instant(now))))
+    }
+
+    /// The connection that it owns with a peer.
+    pub(crate) fn session(&self, peer: std::net::IpAddr, now: Time) -> Option<SessionInfo> {
+        let mut workers = self.process.iter().flat_map(|it| &it.workers);
+        workers.find_map(|worker| worker.peer(peer, self.instant(now)).session)
     }
 
     /// The numbers of these threads.
@@ -377,7 +384,7 @@ impl Process {
         let Some(Contents::Tcp(packet)) = frame::parse(frame) else {
             return steering;
         };
-        let slot = cluster::slot_of(packet.from.ip());
+        let slot = cluster::hashed_slot(packet.from.ip());
         match self.seed >> (slot.0 % 64) & 1 {
             0 => placement.of_group(placement.group_of(slot)),
             _ => steering,

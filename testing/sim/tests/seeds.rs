@@ -32,6 +32,12 @@ fn the_first_long_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_that_change_keys_keep_every_promise() {
+    let seeds = (Feature::Keys.first_seed()..).filter(|&it| Feature::Keys.is_in(it));
+    assert_all_pass(&seeds.take(12).collect::<Vec<_>>());
+}
+
+#[test]
 fn every_feature_is_tried_with_and_without_every_other() {
     let mut features = Feature::value_variants().to_vec();
     features.retain(|it| SEEDS.contains(&it.first_seed()));

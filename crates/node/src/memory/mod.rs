@@ -20,9 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::{NodeId, SlotId, Tenure, slot_of};
-use config::Config;
-use rib::{LocRib, SessionId, Shards};
+use cluster::{NodeId, SlotId, Tenure};
+use rib::{Lanes, LocRib, SessionId};
 
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
@@ -92,7 +91,7 @@ struct Eviction {
 
 /// What holds routes, besides the sessions.
 pub(crate) struct Holders<'a> {
-    pub(crate) shards: &'a mut Shards,
+    pub(crate) shards: &'a mut Lanes,
     /// Some new shard has been read from the slots since the last review.
     pub(crate) has_read: bool,
     pub(crate) sources: &'a BTreeMap<SlotId, Vec<SessionId>>,
@@ -139,7 +138,7 @@ impl Memory {
 
     /// Whether a review cannot wait for the next tick. Import policy and rankings can make megabytes
     /// of a few bytes of input.
-    pub(crate) fn is_due(&self, shards: &Shards, table: &LocRib, view: &View) -> bool {
+    pub(crate) fn is_due(&self, shards: &Lanes, table: &LocRib, view: &View) -> bool {
         let room_bytes = view.budget.routes_bytes;
         let free_bytes = room_bytes.saturating_sub(self.stats.routes_bytes() as usize);
         let step_bytes = (free_bytes / 16).max(LEAST_STEP_BYTES);
@@ -262,7 +261,7 @@ impl Memory {
             if now < eviction.next_order {
                 return true;
             }
-            let (slot, excess) = (slot_of(peer), eviction.excess);
+            let (slot, excess) = (view.slot_of(peer), eviction.excess);
             let is_new = eviction.next_order == now;
             // An eviction is lost if the slot's owner dies, so it is repeated until the session has ended.
             let listed = holders.sources.get(&slot).map_or(&[][..], Vec::as_slice);
@@ -321,7 +320,7 @@ impl Memory {
             || self.reviews.is_multiple_of(REVIEWS_PER_NOTE)
         {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
-            census.charges = charges(holders, &self.usages, &joined, &view.config);
+            census.charges = charges(holders, &self.usages, &joined, view);
         }
         census
     }
@@ -346,7 +345,7 @@ fn departed(holders: &Holders<'_>) -> impl Iterator<Item = IpAddr> {
 }
 
 /// The part of what routes take that is quick enough to count at every step.
-fn quick_bytes(shards: &Shards, table: &LocRib) -> usize {
+fn quick_bytes(shards: &Lanes, table: &LocRib) -> usize {
     shards.charged_bytes() + table.decision_bytes()
 }
 
@@ -354,8 +353,9 @@ fn charges(
     holders: &Holders<'_>,
     usages: &[Usage],
     joined: &BTreeSet<SlotId>,
-    config: &Config,
+    view: &View,
 ) -> BTreeMap<IpAddr, Charge> {
+    let config = &view.config;
     let mut charges = BTreeMap::<IpAddr, Charge>::new();
     for (peer, account) in holders.table.accounts() {
         let charge = charges.entry(peer).or_default();
@@ -366,7 +366,7 @@ fn charges(
         let charge = charges.entry(peer).or_default();
         charge.placed += weight;
         charge.received += weight;
-        charge.is_being_copied = joined.contains(&slot_of(peer));
+        charge.is_being_copied = joined.contains(&view.slot_of(peer));
     }
     for (peer, weight) in holders.shards.charges() {
         charges.entry(peer).or_default().placed += weight;

@@ -11,6 +11,8 @@ use bgp::{Attributes, Family, Nlri, Prefix};
 use cluster::{Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, Request};
 use config::Config;
 
+use cluster::hashed_slot;
+
 use super::*;
 use crate::observe::HoldDownInfo;
 use crate::sessions::journal::Phase;
@@ -212,7 +214,7 @@ impl Pair {
 }
 
 fn slot(map: &mut Map) -> &mut cluster::Slot {
-    &mut map.slots[usize::from(slot_of(PEER).0)]
+    &mut map.slots[usize::from(hashed_slot(PEER).0)]
 }
 
 #[test]
@@ -502,7 +504,7 @@ fn a_session_that_has_ended_holds_no_routes_while_it_waits_for_a_fin() {
 fn a_copy_that_comes_between_two_reviews_is_nobodys_growth() {
     let view = View::lone(Config::parse(CONFIG).unwrap());
     let mut holders = Holders {
-        shards: &mut Shards::new(view.config.clone(), 0),
+        shards: &mut Lanes::new(view.config.clone(), 0, 1, rib::run_in_turn()),
         has_read: false,
         sources: &BTreeMap::new(),
         table: &LocRib::default(),

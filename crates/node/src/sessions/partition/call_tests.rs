@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::{Capabilities, Families, Open};
-use cluster::slot_of;
+use cluster::hashed_slot;
 use config::Config;
 use tcp::{Connection, Flags, Transmit};
 
@@ -161,7 +161,7 @@ impl Call {
 
     /// The slot gets a new owner, which has only what is in the journal.
     fn move_slot(&mut self) {
-        let (slots, slot) = (self.worker.slots(), slot_of(self.peer.local().ip()));
+        let (slots, slot) = (self.worker.slots(), hashed_slot(self.peer.local().ip()));
         let mut copy = slots.owned.remove(slot).unwrap().step_down(self.now);
         copy.follow(
             slot,
@@ -371,7 +371,8 @@ fn a_call_of_ours_across_a_new_password_leaves_room_for_the_signature() {
         call.step().pop()
     });
     call.password = Some(b"new");
-    let (syn, settings) = (syn.unwrap(), tcp_settings(call.password, 1500));
+    let key = call.password.map(|it| config::Key::Md5(it.into()));
+    let (syn, settings) = (syn.unwrap(), tcp_settings(key.as_ref(), 1500));
     call.peer = Connection::accept(&syn.as_segment(&[]), ISN, settings, call.now);
     call.converse(3);
     let session = call.worker.slots().sessions().next().unwrap();

@@ -4,6 +4,7 @@
 pub(super) mod lags;
 pub(super) mod quarantine;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
@@ -14,7 +15,7 @@ use config::Config;
 use node::Clearing;
 use node::observe::PeerInfo;
 
-use super::model::{Cleared, Peer, PeerQuery, Peers, ShutdownMessage};
+use super::model::{Cleared, Peer, PeerOrder, PeerQuery, Peers, ShutdownMessage};
 use super::questions::{Question, owns};
 use super::{Api, Failure, Reply, lock, name_of};
 use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
@@ -27,7 +28,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
         .await;
     let (slots, silent_nodes) = (poll.known_slots(&map), poll.lacking(&map));
     api.catch_up_on_events(&map).await?;
-    let is_known = |address| slots.contains(&cluster::slot_of(address));
+    let is_known = |address| slots.contains(&map.slot_of(address));
 
     let mut known = BTreeMap::new();
     for address in api.expected_peers(config) {
@@ -35,7 +36,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     }
     for (node, (peers, _)) in poll.answers {
         let counts = |info: &PeerInfo| match is_known(info.address) {
-            true => owns(&map, node, cluster::slot_of(info.address)),
+            true => owns(&map, node, map.slot_of(info.address)),
             false => info.session.is_some(),
         };
         let reported = peers.into_iter().filter(counts);
@@ -48,6 +49,12 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
         peers.push(describe(&api, &map, config, address, info)?);
     }
     peers.retain(|peer| fits(peer, &search));
+    if query.sort == Some(PeerOrder::Churn) {
+        peers.sort_by_cached_key(|peer| {
+            let counters = peer.session.as_ref().and_then(|it| it.counters.as_ref());
+            Reverse(counters.map(|it| (it.churn_per_minute, it.received.changes())))
+        });
+    }
     let total = peers.len();
     peers.truncate(query.limit.unwrap_or(total));
     Ok(Json(Peers {
@@ -133,7 +140,7 @@ pub(super) async fn clear(
 }
 
 fn slot(map: &Map, address: IpAddr) -> Result<&cluster::Slot, Failure> {
-    let slot = map.slot(cluster::slot_of(address));
+    let slot = map.slot(map.slot_of(address));
     slot.ok_or_else(|| Failure::unavailable("peers have not been placed yet"))
 }
 
