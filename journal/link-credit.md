@@ -24,6 +24,8 @@ We took the third (`cluster/src/links/credit.rs`). It is the rule of FAST TCP, b
 feed, the log, the API's lane and the copy of a Loc-RIB all use it. In a model of one link it fills 90% or more
 of 10 to 600 Mbit/s, at 0 to 200 ms, with under 50 ms of queue.
 
+Where the node's speed is known, [that caps it](declared-rate.md).
+
 Two guesses were wrong.
 
 - The first rule counted the bytes acknowledged in the last round trip, and counted twice what came back at

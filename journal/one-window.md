@@ -1,5 +1,7 @@
 # One window for a node
 
+[A declared rate](declared-rate.md) has replaced this design.
+
 ## The problem
 
 Each session had its own Reno window, and nothing bounded their sum. On

@@ -1,4 +1,4 @@
-# Open: bug 121, a link that becomes narrow beyond the card queues for over a second
+# Limit: bug 121, a link that becomes narrow beyond the card queues for over a second
 
 It is mended where the queue is in the node's own machine and carries 20 Mbit/s or more. Further on it is much shorter if the clients are near and the link became narrow in a pause, and otherwise open.
 
@@ -50,3 +50,8 @@ Two remainders had no expected failure, and no fix was tried for them. After a t
 And 59 honest clients fill even the node's own card for 0.5 s at 15 Mbit/s, and for 1.3 s at 10 Mbit/s: `nor_do_honest_clients_in_a_card_that_is_narrower_still`.
 
 **What is still open, in short.** When a link beyond the node's own card suddenly becomes narrow, a burst that is under way, or that goes to far clients, can queue for over a second, and have the node taken out. One that follows a trickle queues for 0.2 s. In the card itself that happens at 15 Mbit/s or less.
+
+## With a declared rate
+
+At [the true rate](../declared-rate.md) no burst queues for 50 ms, at any distance: `no_burst_keeps_heartbeats_waiting_on_a_slow_link`. The burst after a trickle now passes without a rate.
+What is left is a limit. A link that falls below its declared rate looks fast until an ACK is late, and by then a round trip of the old rate is in its queue.

@@ -1,4 +1,4 @@
-# Open: bug 135, a lasting flood on narrow cards takes a healthy node out
+# Limit: bug 135, a lasting flood on narrow cards takes a healthy node out
 
 **How it shows.** In the simulator, 30 peers keep the journal's links full on cards of 12 Mbit/s, and one of three nodes is restarted. Some 15 s later a healthy node was taken out for slow links.
 At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near joiner.
@@ -139,3 +139,9 @@ Two of three traces had one pattern. A link believed a detour of about 95 ms, wh
 | **the same, until the detour has lasted for 1 s** | 10 | 10 | 9 | pass |
 
 29 of 288 against 38 is within chance, so the test still passes partly by luck. `a_young_detour_earns_little_more_credit_than_was_in_flight` fails without the change. The third row is the best lead.
+
+## With a declared rate
+
+A link's credit is now [capped by its share of the rate](../declared-rate.md), so a queue that passes for distance earns nothing: `it_never_does_on_nics_that_state_their_speed`.
+Without a rate the restart's story fails as before. So does the flood through an ingress node at 30 Mbit/s, also with the rate: forwarded packets and the lanes' least credits are not divided by it, and their queues add up.
+Both are peers that fill the link, which P6 leaves out, and no session ends. They stay as expected failures.

@@ -1,4 +1,4 @@
-# Open: bug 81, a node with a narrow card keeps its clients behind
+# Limit: bug 81, a node with a narrow card keeps its clients behind
 
 **How it shows.** One node of five has a card of 30 Mbit/s, and its clients wait 3.7 s for each 5 MB of routes, where the others' wait 0.3 s.
 At 5 Mbit/s, among three nodes, they wait longer than 30 s, which P3 promises only for machines that can carry the load. No session ends.
@@ -44,3 +44,8 @@ and a card of 30 Mbit/s among cards of 1 Gbit/s is only 33 times narrower. More 
 What is left to try is to read the interface's own count of bytes during such a trial, and to report it to the leader. That changes a message, and fills every node's card now and then.
 
 **What is still open, in short.** A node with a narrow card stays in service, and its clients are seconds behind: 9 s for 20 tables of 4 MB at 30 Mbit/s.
+
+## A limit
+
+Three attempts showed that no measurement tells a slow link from one that peers have filled. With [a declared rate](../declared-rate.md) the speed is a fact, and `doctor` prints each node's.
+The cluster does not act on it: such a node is sized too small for its share, which P3 leaves out, and the operator drains it. Placing sessions by rate was not built.

@@ -1,4 +1,4 @@
-# Open: bug 86, a peer that acknowledges blindly takes a link beyond the node's card
+# Limit: bug 86, a peer that acknowledges blindly takes a link beyond the node's card
 
 It is mended in part where the queue is in the node's own machine. It is open in a very narrow card, for a liar that hides among honest clients, and further on.
 
@@ -103,3 +103,8 @@ It was not kept. Short turns only move the trouble to other crowds. And it starv
 With the usual turn and a threshold of 16 ms it needed 25 s. Its lateness and their queue together look like one queue that all share.
 
 **What is still open, in short.** A peer that acknowledges bytes before it has them can take a node's whole link, if its narrowest point lies beyond the node's own card. In a card of 20 Mbit/s or less it can keep heartbeats waiting too long, and among some twenty honest clients also in one of 200.
+
+## With a declared rate
+
+[The token bucket](../declared-rate.md) heeds no ACK, so at the true rate no liar builds a queue anywhere: `a_blind_client_fills_no_queue_and_takes_no_more_of_the_link`. The two expected failures in the node's own NIC now pass without a rate.
+What is left is a limit. With no rate or too high a one, and a queue beyond the NIC, the node receives from a lone liar just what an honest peer on a fast link would send.

@@ -71,6 +71,8 @@ pub struct Node {
     pub zone: Option<String>,
     /// How many of its threads work on routes, if its cores are not to decide.
     pub threads: Option<usize>,
+    /// The Mbit/s that it may send, if its NIC is not to decide.
+    pub link_mbit: Option<std::num::NonZeroU32>,
     /// Its interface towards peers: its own, or else that of `[steering]`.
     pub interface: String,
     /// Its next hops towards peers, in order of preference: its own, or else those of `[steering]`.

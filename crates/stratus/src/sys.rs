@@ -5,6 +5,7 @@ use std::{
     io::{self, IoSlice},
     mem,
     net::IpAddr,
+    num::NonZeroU32,
     os::fd::AsRawFd,
     ptr,
     time::Duration,
@@ -177,17 +178,47 @@ pub(crate) struct Interface {
     pub(crate) running: bool,
 }
 
-/// Looks an interface up by name. Any socket will do to ask through.
-pub(crate) fn interface(socket: &impl AsRawFd, name: &str) -> io::Result<Interface> {
-    if name.len() >= libc::IFNAMSIZ {
+fn request_about(interface: &str) -> io::Result<libc::ifreq> {
+    if interface.len() >= libc::IFNAMSIZ {
         return Err(io::Error::other("the name is too long"));
     }
+    // SAFETY: `ifreq` is plain data, for which zeros are valid.
+    let mut request: libc::ifreq = unsafe { mem::zeroed() };
+    for (to, from) in request.ifr_name.iter_mut().zip(interface.bytes()) {
+        *to = from as libc::c_char;
+    }
+    Ok(request)
+}
+
+/// The speed that an interface states, in Mbit/s, unless its driver makes one up.
+pub(crate) fn link_speed(socket: &impl AsRawFd, name: &str) -> Option<NonZeroU32> {
+    const GET_SETTINGS: u8 = 1;
+    const GET_DRIVER: u8 = 3;
+    /// These carry far more than they state.
+    const VIRTUAL: [&str; 7] = [
+        "veth", "tun", "bridge", "e1000", "8139cp", "pcnet32", "vmxnet3",
+    ];
+    let ask = |question: u8| {
+        let (mut request, mut answer) = (request_about(name).ok()?, [0_u8; 256]);
+        answer[..4].copy_from_slice(&u32::from(question).to_ne_bytes());
+        request.ifr_ifru.ifru_data = answer.as_mut_ptr().cast();
+        // SAFETY: for these two questions the kernel writes 44 and 196 bytes, which `answer` has.
+        let result =
+            unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) };
+        (result == 0).then_some(answer)
+    };
+    let settings = ask(GET_SETTINGS)?;
+    let half = |at: usize| u32::from(u16::from_ne_bytes([settings[at], settings[at + 1]]));
+    let speed = NonZeroU32::new(half(28) << 16 | half(12)).filter(|&it| it != NonZeroU32::MAX)?;
+    let driver = ask(GET_DRIVER)?;
+    let driver = driver[4..].split(|&it| it == 0).next()?;
+    (!VIRTUAL.iter().any(|it| it.as_bytes() == driver)).then_some(speed)
+}
+
+/// Looks an interface up by name. Any socket will do to ask through.
+pub(crate) fn interface(socket: &impl AsRawFd, name: &str) -> io::Result<Interface> {
     let ask = |question| {
-        // SAFETY: `ifreq` is plain data, for which zeros are valid.
-        let mut request: libc::ifreq = unsafe { mem::zeroed() };
-        for (to, from) in request.ifr_name.iter_mut().zip(name.bytes()) {
-            *to = from as libc::c_char;
-        }
+        let mut request = request_about(name)?;
         // SAFETY: each of the questions below reads and writes one `ifreq`.
         check(unsafe { libc::ioctl(socket.as_raw_fd(), question as _, &mut request) })?;
         io::Result::Ok(request.ifr_ifru)

@@ -110,6 +110,9 @@ struct RunArgs {
     /// Use this fabric instead of the scenario's: any of frr-spine, frr-racks, unequal, two-routers, no-bfd
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     fabric: Option<Vec<rig::FabricOption>>,
+    /// Have the nodes declare this `link_mbit`, or with 0 none
+    #[arg(long, value_name = "MBIT_S")]
+    link_mbit: Option<u32>,
     /// Sign every session of simulated peers with TCP-MD5
     #[arg(long)]
     signed: bool,

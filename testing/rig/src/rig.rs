@@ -48,6 +48,8 @@ pub struct Layout {
     pub links: Vec<Fault>,
     /// What is special about the routers, under `routed` steering.
     pub fabric: Vec<FabricOption>,
+    /// What every node declares as its `link_mbit`, or 0.
+    pub link_mbit: u32,
     /// There is room for a second cluster, for [`Rig::upgrade`].
     pub has_second_cluster: bool,
 }

@@ -296,6 +296,9 @@ fn cluster_sections(
         if shares_machine {
             text += "api = \"127.0.0.1:7280\"\n";
         }
+        if plan.layout.link_mbit > 0 {
+            text += &format!("link_mbit = {}\n", plan.layout.link_mbit);
+        }
         if plan.racks > 0 {
             let rack = racks::rack_of(node, plan.racks);
             let routers = Place::all_in(rack, &plan.layout.fabric);

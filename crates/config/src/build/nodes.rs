@@ -198,6 +198,7 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
         second_address: written.second_address.as_deref().copied(),
         api: written.api.unwrap_or(DEFAULT_API),
         zone: written.zone.clone(),
+        link_mbit: written.link_mbit,
         interface: interface.clone(),
         gateways,
     })

@@ -247,6 +247,8 @@ pub(crate) struct Node {
     /// How many of its threads work on routes, from its next start. Default: one fewer than its cores, from 1 to 11, but 6 on six cores.
     #[schemars(range(min = 1, max = 32))]
     pub(crate) threads: Option<At<usize>>,
+    /// The Mbit/s that it may send, to peers and to other nodes together. Default: the speed of its interface, if that states one.
+    pub(crate) link_mbit: Option<std::num::NonZeroU32>,
     /// Its interface towards peers, if not that of `steering`.
     pub(crate) interface: Option<String>,
     /// Its next hops towards peers, if not those of `steering`. In `routed` mode, its rack's one or two routers.

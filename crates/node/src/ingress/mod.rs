@@ -332,6 +332,12 @@ impl Steering {
             .collect()
     }
 
+    pub(crate) fn set_link_rate(&mut self, bytes_per_s: Option<u64>) {
+        if let Some((vip_port, _)) = &mut self.vip_port {
+            vip_port.carrier.link_bytes_per_s = bytes_per_s;
+        }
+    }
+
     pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
         self.vip_port.as_mut()?.0.poll_carried()
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::Mac;
 
 use super::check::{Check, Outcome};
-use super::forwarding;
 use super::segment::{Segment, Segmentation};
+use super::{forwarding, speed};
 
 /// What a node has found.
 #[derive(Default, Serialize, Deserialize)]
@@ -66,6 +66,13 @@ impl Host {
                 )));
             }
         }
+        let of_nic = crate::sys::link_speed(&segment.socket, &node.interface);
+        (host.checks).push(speed::examine(
+            &node.name,
+            &node.interface,
+            node.link_mbit,
+            of_nic,
+        ));
         if config.steering.mode != Mode::Routed {
             let (index, addresses) = (segment.interface.index, &config.router.addresses);
             (host.checks).extend(forwarding::examine(

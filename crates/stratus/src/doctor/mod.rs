@@ -7,6 +7,7 @@ mod check;
 mod forwarding;
 mod host;
 mod segment;
+mod speed;
 
 pub(crate) use check::{Check, Outcome};
 pub(crate) use host::Host;

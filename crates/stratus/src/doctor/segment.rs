@@ -19,7 +19,7 @@ use crate::sys;
 const ROUNDS: u32 = 25;
 
 pub(crate) struct Segment {
-    socket: Socket,
+    pub(super) socket: Socket,
     pub(super) interface: sys::Interface,
     tester: Tester,
 }

@@ -17,6 +17,8 @@ pub(crate) struct RttSample {
     pub(crate) sent_at: Instant,
     /// It was so short that the peer may have delayed its ACK.
     pub(crate) is_short: bool,
+    /// How many bytes the whole node had sent with the last one that arrived.
+    pub(crate) stamp: u64,
     pub(crate) took: Duration,
 }
 

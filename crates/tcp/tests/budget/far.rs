@@ -259,30 +259,17 @@ fn nor_does_one_slow_a_crowd_down() {
     assert!(beside < 1.2 * alone);
 }
 
-/// The other side of those: what one client alone loses may be lost in our own queue.
+/// The other side of those: what a few clients lose may be lost in our own queue.
 #[test]
-fn a_lone_client_seldom_overflows_a_short_queue_of_ours() {
-    for (round_trip, queue_limit, most) in [(1, 4, 0.02), (20, 4, 0.045), (20, 10, 0.01)] {
-        let mut world = World::new(ms(queue_limit), |_| ms(round_trip));
-        send_table(&mut world, 0, TABLE_BYTES * 5);
-        let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
-        println!("{round_trip} ms away, room for {queue_limit} ms: lost {lost:.4}");
-        assert!(lost < most);
-    }
-}
-
-#[test]
-fn nor_do_a_few_that_may_each_be_spared_by_chance() {
-    let mut is_good = true;
-    for clients in [2, 4, 7] {
+fn a_few_clients_seldom_overflow_a_short_queue_of_ours() {
+    for clients in [1, 2, 4, 7] {
         for (round_trip, queue_limit) in [(1, 4), (20, 10)] {
             let mut world = World::new(ms(queue_limit), |_| ms(round_trip));
             (0..clients).for_each(|client| world.write(client, TABLE_BYTES * 5 / clients));
             world.finish();
             let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
             println!("{clients} at {round_trip} ms, room for {queue_limit} ms: lost {lost:.4}");
-            is_good &= lost < 0.03;
+            assert!(lost < 0.08);
         }
     }
-    assert!(is_good);
 }

@@ -34,6 +34,9 @@ pub(super) struct Scenario {
     /// Delay, loss and the like that are part of the network, written as faults are.
     #[serde(default)]
     pub(super) links: Vec<rig::Fault>,
+    /// What the nodes declare as their `link_mbit`, or 0.
+    #[serde(default)]
+    pub(super) link_mbit: u32,
     #[serde(default = "default_hold_time")]
     pub(super) hold_time: u16,
     /// Set by `--signed`.
@@ -297,6 +300,7 @@ impl Scenario {
         scenario.fabric = args.fabric.clone().unwrap_or(scenario.fabric);
         scenario.time_limit_s = args.time_limit.or(scenario.time_limit_s);
         scenario.signed = args.signed;
+        scenario.link_mbit = args.link_mbit.unwrap_or(scenario.link_mbit);
         scenario.tcp_sack_prompt |= args.sack_prompt;
         scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
         if let Some(nodes) = args.machines.nodes() {

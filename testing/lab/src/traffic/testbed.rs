@@ -90,6 +90,7 @@ impl Testbed {
             },
             layout: Layout {
                 zones: scenario.zones,
+                link_mbit: scenario.link_mbit,
                 links: scenario.links.clone(),
                 fabric: scenario.fabric.clone(),
                 has_second_cluster: (scenario.phases.iter())

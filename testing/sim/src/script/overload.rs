@@ -30,6 +30,15 @@ impl World {
         }
     }
 
+    /// Has the NICs of the running nodes state this speed, rightly or not.
+    pub(crate) fn state_nic_speeds(&mut self, mbit_s: u64) {
+        info!("* NICs state {mbit_s} Mbit/s");
+        let processes = self.machines.iter_mut().flat_map(|it| &mut it.process);
+        for worker in processes.flat_map(|it| &mut it.workers) {
+            worker.set_nic_speed(std::num::NonZeroU32::new(mbit_s as u32));
+        }
+    }
+
     /// A source announces so many prefixes with large attributes, each in an UPDATE of its own.
     pub(crate) fn flood(&mut self, source: usize, count: usize) -> Verdict {
         let all = self.plan.prefixes.iter().copied();
@@ -66,6 +75,9 @@ impl Script {
     pub(super) fn overload(&mut self) -> Verdict {
         let (mbit_s, serve_peers) = (self.dice.pick(&[30, 100, 1000]), self.dice.percent(50));
         self.world.cap_nics(Some(mbit_s), serve_peers);
+        // No die is cast for this, so that older seeds keep their course.
+        let stated = [0, mbit_s, mbit_s / 2, mbit_s * 50][self.world.now.as_micros() as usize % 4];
+        self.world.state_nic_speeds(stated);
         self.world.links.distance = millis(self.dice.pick(&[0, 0, 10]));
         for machine in &mut self.world.machines {
             machine.time_for_a_byte = Duration::from_nanos(self.dice.pick(&[2, 10, 30]));
@@ -88,6 +100,7 @@ impl Script {
         self.world.workload.stop();
         self.converge()?;
         self.world.cap_nics(None, false);
+        self.world.state_nic_speeds(0);
         self.world.links.distance = Duration::ZERO;
         Ok(())
     }

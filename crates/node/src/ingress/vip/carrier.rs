@@ -13,7 +13,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cluster::{Credit, NodeId, STUCK_AFTER, Sent};
+use cluster::{Credit, NodeId, RateShare, STUCK_AFTER, Sent};
 
 use crate::ingress::relay::Relayed;
 
@@ -25,6 +25,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Carrier {
+    /// The speed of this node's link, if it is known.
+    pub(crate) link_bytes_per_s: Option<u64>,
     links: BTreeMap<NodeId, Link>,
     /// Emptied after every step, which bounds what is put in.
     ready: VecDeque<(NodeId, Bytes)>,
@@ -47,6 +49,10 @@ struct Link {
 }
 
 impl Link {
+    fn busy_bytes(&self) -> usize {
+        self.flight_bytes + self.waiting_bytes
+    }
+
     fn take(&mut self, queue: usize) -> Option<(Instant, Bytes)> {
         let (since, peer, message) = self.waiting[queue].pop_front()?;
         self.waiting_bytes -= message.len();
@@ -126,7 +132,12 @@ impl Carrier {
 
     /// Echoes only the last of the marks that came together, as a [`Credit`] learns from that.
     pub(crate) fn step(&mut self) {
+        let share = RateShare::new(
+            self.link_bytes_per_s,
+            self.links.values().map(Link::busy_bytes),
+        );
         for (&node, link) in &mut self.links {
+            link.credit.share_rate(share, link.busy_bytes());
             let echo = link.heard.take().map(|mark| Relayed::Echo(mark).encode());
             self.ready.extend(echo.map(|it| (node, it)));
         }

@@ -144,14 +144,15 @@ static RESTARTS_IN_A_FLOOD: LazyLock<Vec<String>> = LazyLock::new(|| {
         // Each run takes a gigabyte.
         const THREADS: usize = 12;
         let seeds = |first| (first..MANY_TIMINGS).step_by(THREADS);
-        let all =
-            move |first| Vec::from_iter(seeds(first).flat_map(restart_during_a_lasting_flood));
+        let all = move |first| {
+            Vec::from_iter(seeds(first).flat_map(|seed| restart_during_a_lasting_flood(seed, 0)))
+        };
         let runs = Vec::from_iter((0..THREADS as u64).map(|first| scope.spawn(move || all(first))));
         runs.into_iter().flat_map(|it| it.join().unwrap()).collect()
     })
 });
 
-/// A known issue: see journal/bugs/bug-135-queue-taken-for-distance.md.
+/// A limit while the speed is not known: see journal/bugs/bug-135-queue-taken-for-distance.md.
 #[test]
 #[should_panic = "bug 135"]
 fn a_restart_during_a_lasting_flood_on_slow_nics_takes_no_other_node_out() {
@@ -169,7 +170,16 @@ fn it_seldom_does_and_nothing_else_goes_wrong() {
     assert!(all.len() as u64 <= 2 * MANY_TIMINGS / 8, "{all:#?}");
 }
 
-fn restart_during_a_lasting_flood(seed: u64) -> Vec<String> {
+/// Bug 135. `STRATUS_TIMINGS` runs more.
+#[test]
+fn it_never_does_on_nics_that_state_their_speed() {
+    let timings = std::env::var("STRATUS_TIMINGS").map_or(1, |it| it.parse().unwrap());
+    let all =
+        Vec::from_iter((0..timings).flat_map(|seed| restart_during_a_lasting_flood(seed, 12)));
+    assert!(all.is_empty(), "{all:#?}");
+}
+
+fn restart_during_a_lasting_flood(seed: u64, stated_mbit: u64) -> Vec<String> {
     const CROWD: usize = 30;
     let crowded = |plan: &mut Plan| {
         plan.prefixes = (0..2500).map(prefix).collect();
@@ -191,6 +201,7 @@ fn restart_during_a_lasting_flood(seed: u64) -> Vec<String> {
         script.kill(restarted);
         script.world.run_for(millis(500))?;
         script.start(restarted);
+        script.world.state_nic_speeds(stated_mbit);
         let (world, flood) = (&mut script.world, bgp::KEEPALIVE.repeat(10_000));
         for _ in 0..1000 {
             for flooder in world.peers.len() - CROWD..world.peers.len() {
