@@ -48,7 +48,7 @@ A route whose chosen paths are the same as before is now passed over, and a grou
 
 With 100 groups on six nodes, a group has four clients a node, and they read at different speeds. So nearly every client's table is encoded for itself, and crosses to two standbys.
 
-[The experiment](../experiments/group-placement.patch) gives each policy's clients addresses that hash to one node. It is the better placement, and **is not built in the product**.
+An experiment gave each policy's clients addresses that hash to one node. It was the better placement, and [was built later](placement-by-group.md).
 The kernel's filter and every stage find a slot from the address alone, and a peer with a session, stale routes or a hold-down cannot change its slot. There are two ways.
 
 - Hash only the block of addresses, such as a site's /26, in ranges that the operator names. The filter needs one mask. It helps only if groups follow the address plan, and all nodes must agree on it for the cluster's life.

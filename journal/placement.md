@@ -38,7 +38,7 @@ Traffic does not count: a burst is over before a full table has been copied, and
 - **Moving a feed between the threads of a node.** A slot's thread still follows from its number, so two feeds may share one. Moving a slot would mean handing
   its journal and its part in a withdraw barrier from thread to thread. On three nodes, the reference load was no slower with all feeds on one thread than
   with three threads for sessions (4.0 and 6.3 s, in single runs on a busy machine).
-- **Keeping a group's clients on few nodes.** The kernel's filter finds a slot from the address alone, and a slot holds peers of any groups. It would take a table of peers in the map and in the filter.
+- **Keeping a group's clients on few nodes** [came later](placement-by-group.md).
 
 ## The rules in full, at ff4447b3
 
