@@ -14,7 +14,7 @@ use crate::{
     backbone::Extras,
     check::memory::BUDGET_MIB,
     features::{Feature, LONG_SEEDS},
-    network::router,
+    network::{frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
     time::{Dice, micros, seconds},
@@ -113,7 +113,7 @@ impl Profile {
         format!("{:?}{}{bulk}", self.sieve, self.mark.unwrap_or(0))
     }
 
-    fn group_keys(&self) -> String {
+    fn group_keys(&self, chain: &[usize]) -> String {
         let role = match self.role {
             Role::Client => "role = 'client'",
             Role::NonClient => "role = 'non-client'",
@@ -131,7 +131,7 @@ impl Profile {
         if let Some(send) = self.add_path {
             keys += &format!("\nadd_path = {{ receive = true, send = {send} }}");
         }
-        keys + &self.extras.group_keys()
+        keys + &self.extras.group_keys(chain)
     }
 
     /// The families in which its routes have path ids.
@@ -189,6 +189,8 @@ pub(crate) struct Revision {
     pub(crate) unlisted: Vec<usize>,
     /// Each export policy rejects this community, which no route has. So it changes every client's class, and no route.
     pub(crate) unused_community: Option<u32>,
+    /// Which of the [`KEYS`] the chain of the peers that sign has. If none, they have a `password`.
+    pub(crate) chain: Vec<usize>,
 }
 
 impl Revision {
@@ -226,6 +228,7 @@ pub(crate) struct Plan {
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
     pub(crate) has_classes: bool,
+    pub(crate) changes_keys: bool,
     /// The router's next hops.
     pub(crate) vips: Vec<Ipv4Addr>,
     pub(crate) wake_peers: bool,
@@ -282,6 +285,7 @@ impl Plan {
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
             has_classes: has(Feature::Classes),
+            changes_keys: has(Feature::Keys),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -342,6 +346,14 @@ impl Plan {
         }
         if plan.has_bfd {
             plan.draw_bfd(dice);
+        }
+        for peer in plan
+            .peers
+            .iter_mut()
+            .step_by(2)
+            .filter(|_| plan.changes_keys)
+        {
+            peer.extras.signs = true;
         }
         plan
     }
@@ -454,6 +466,12 @@ impl Plan {
         if self.has_budget {
             line(format!("[memory]\nbudget_mib = {BUDGET_MIB}"));
         }
+        for &key in &revision.chain {
+            line(format!(
+                "[key_chain.all.key.{key}]\npassword = '{}'",
+                KEYS[key]
+            ));
+        }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {
             let marks = revision.mark.into_iter().chain(peer.mark);
@@ -486,7 +504,7 @@ impl Plan {
                 ));
             }
             line(format!("[group.p{number}]"));
-            line(peer.group_keys());
+            line(peer.group_keys(&revision.chain));
             if self.has_budget {
                 line("hold_down = 30".into());
             }

@@ -18,10 +18,11 @@ use bgp::{
     Attributes, Capabilities, Cease, Decoder, Dialect, Families, Family, KEEPALIVE, Message, Nlri,
     Notification, Open, Prefix, RefreshKind, Update,
 };
+use node::observe::SessionCounters;
 use tracing::{debug, info};
 
 use crate::{
-    check::{Checks, Verdict, Violation, require},
+    check::{Checks, Verdict, Violation, counters::Wire, require},
     ledger::Version,
     network::frame::Packet,
     plan::{Profile, Role, SERVICE, in_family},
@@ -65,6 +66,8 @@ struct Session {
     keepalive_at: Time,
     markers: Markers,
     bfd: Option<bfd::Session>,
+    /// What it has written, and what it has been sent.
+    counted: [Wire; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -156,6 +159,17 @@ impl Peer {
                 false => bgp::MAX_MESSAGE,
             },
         }
+    }
+
+    /// Holds the owner's counters against both streams.
+    pub(crate) fn compare_counters(&mut self, reported: &SessionCounters) -> Verdict {
+        let dialect = self.dialect();
+        let Some(Session { tcp, counted, .. }) = &mut self.session else {
+            return Ok(());
+        };
+        let ([written, received], [from_us, to_us]) = (tcp.streams(), counted);
+        from_us.compare(written, &dialect, &reported.received)?;
+        to_us.compare(received, &dialect, &reported.sent)
     }
 
     /// Writes to an established session, and returns the offset at which that ends.
@@ -296,10 +310,21 @@ impl Peer {
             keepalive_at: now,
             markers: Markers::default(),
             bfd: None,
+            counted: Default::default(),
         });
     }
 
+    pub(crate) fn change_key(&mut self, key: usize) {
+        self.profile.extras.key = key;
+        if let Some(session) = &mut self.session {
+            session.tcp.key = self.profile.extras.key();
+        }
+    }
+
     pub(crate) fn handle_packet(&mut self, packet: &Packet, at: &mut Surroundings) {
+        if packet.key != self.profile.extras.key() {
+            return;
+        }
         let calls = packet.syn && packet.ack.is_none() && packet.to.port() == BGP_PORT;
         let answers =
             self.heard().is_none() && (at.now >= self.away_until || self.accepts_while_away);
