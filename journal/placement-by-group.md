@@ -82,3 +82,37 @@ The traffic grows because each node sends its own copy of a hashed group's chunk
 
 The simulator's feature `classes` places its clients, admits some late, changes every class beside a fault, and removes a peer and admits it again. Half of its plans ignore the table in force.
 `check/slots.rs` follows each address through the maps. The scenario `placed` has real processes, through a hand-over and back, a death, and a node's removal and return.
+Each of three planted bugs was found by eight seeds of eight: a new plan that prevails, a first table that is empty, and forwarding by the hashed slot.
+
+## Figures
+
+Placement alone, 1d1005fe against acb64723, in turns on 32 quiet vCPUs. `carrier` had its 2,500 clients and 100 update groups, but 35,000 prefixes and a burst of 30,000 updates a second for 4 s, which both keep up with.
+
+| | hashed | placed |
+| --- | --- | --- |
+| cold start: prompt clients, s | 4.1, 2.6, 3.8 | 1.7, 1.5, 1.4 |
+| its processor s | 92, 77, 87 | 55, 53, 51 |
+| its MB between nodes | 2,766, 2,655, 2,791 | 1,243, 1,241, 1,148 |
+| burst: p50, ms | 75, 77, 95 | 28, 27, 26 |
+| **p99, ms** | **562, 583, 675** | **54, 51, 49** |
+| its processor s | 90, 89, 87 | 91, 90, 89 |
+| its MB between nodes; to peers, in the first pair | 1,307; 4,547 | 755; 5,286 |
+| `kestrel-kill`: load, s | 5.0, 5.2, 5.3 | 5.0, 5.4, 4.8 |
+| its burst: p99, ms | 81, 50, 52 | 45, 43, 44 |
+| around the death, ms | 42, 58, 56 | 45, 47, 38 |
+| its processor s | 193, 195, 194 | 194, 195, 194 |
+
+The burst's processor time does not fall: passes follow each other sooner, so less is merged and peers are sent a sixth more.
+
+**Placement alone does not carry the full profile.** On a machine whose host withheld over 100 processor seconds in most runs, without link-time optimisation, one run each:
+
+- With 70,000 prefixes and the whole 100,000 updates a second, the burst kept every promise, and its p99 was 9.8 s.
+- At full size the cold start was paced to about 0.4 MB of input a second, as it is when hashed, and was stopped after two minutes. A hashed run had 45 of its 343 MB left after 422 s, and had sent 372 GB when the lab ran out of memory.
+- `kestrel`, `kestrel-kill` and `data-centre` kept every promise. They took 742, 653 and 605 processor seconds, against baselines of 663, 597 and 505 from a quiet machine, and their first bursts had a p99 of 985, 1,463 and 249 ms.
+  The pairs above show that for `kestrel-kill` this was not placement. `data-centre` was not timed in pairs.
+
+## Limits
+
+- A peer whose group changes, or that is carved out of a configured range, keeps its slot. That costs its node one more update group until the next hand-over or generation.
+- A node that is added takes the last few slots of every other, and so has more classes than they do.
+- A session that is handed over while it closes, after its peer was removed, is not in the new table. If that peer is admitted again before the session has closed, it may get another slot, and the old connection then times out.
