@@ -93,6 +93,7 @@ the_page_works_in_a_browser() {
     await 'lower LOCAL_PREF</td><td[^>]*>198.19.0.1' cat page.html
     await 'RPKI: current, 1 ROAs' cat page.html
     await '>valid</td>' cat page.html
+    await '>00:[0-9:]{5}</td><td[^>]*><span[^>]*>[^<]*<span class="quiet">i' cat page.html
     load_the_page 203.0.113.9@198.19.0.2
     await '203.0.113.0/24 is not sent to 198.19.0.2: .*not sent its own path' cat page.html
     refused '^$' grep '>best<' page.html

@@ -336,7 +336,7 @@ async function explain() {
     const others = answer.other_matches.join(", ");
     if (others) byId("verdict").textContent += ` Other announced prefixes that cover it: ${others}.`;
     if (silent) byId("verdict").textContent += ` (Some sessions of ${silent} are not accounted for.)`;
-    const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Path and communities"];
+    const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Age", "Path and communities"];
     const roas = answer.roas?.map((roa) => `${roa.prefix} up to /${roa.max_length} for AS ${roa.asn}`);
     if (roas) {
       byId("verdict").textContent += ` ROAs: ${roas.join(", ") || "none"}.`;
@@ -344,6 +344,7 @@ async function explain() {
     }
     fill("paths", headings, answer.paths.map(({ route, ...path }) => [
       result(path), route.from, route.next_hop, route.local_pref, route.med, path.igp_cost,
+      route.since_s && duration(Math.max(0, Math.floor(Date.now() / 1000) - route.since_s)),
       element("span", "", route.as_path, " ", element("span", "quiet", [route.origin, ...route.communities].join(" "))),
       ...(roas ? [path.rpki] : []),
     ]));

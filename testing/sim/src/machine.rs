@@ -168,6 +168,8 @@ pub(crate) struct Machine {
     pub(crate) clock: Instant,
     /// Its clock runs fast by this many parts in ten thousand.
     drift: u32,
+    /// Its processes are told the time of day, and so date their input.
+    pub(crate) has_wall_clock: bool,
 }
 
 impl Machine {
@@ -189,6 +191,7 @@ impl Machine {
             // Only differences between instants can be seen, so the real time changes nothing.
             clock: Instant::now() + millis(3_600_000 + dice.within(0..1_000_000) as u64),
             drift: dice.within(0..10) as u32,
+            has_wall_clock: false,
         }
     }
 
@@ -202,6 +205,7 @@ impl Machine {
     }
 
     pub(crate) fn start(&mut self, settings: Settings, now: Time, dice: &mut Dice) {
+        let unix_time = crate::check::ages::FIRST_UNIX_TIME + now;
         let (now, seed) = (self.instant(now), dice.any());
         let member = cluster::Setup {
             name: self.name.clone(),
@@ -236,6 +240,10 @@ impl Machine {
             seed,
         });
         self.post(Input::Carrier(self.carrier));
+        if self.has_wall_clock {
+            let workers = self.process.iter_mut().flat_map(|it| &mut it.workers);
+            workers.for_each(|it| it.set_wall_clock(unix_time, now));
+        }
         if !self.disk.known_peers.is_empty() {
             let workers = self.process.iter_mut().flat_map(|it| &mut it.workers);
             workers.for_each(|it| it.remember_peers(self.disk.known_peers.clone()));

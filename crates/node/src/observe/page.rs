@@ -81,6 +81,15 @@ pub struct Page<T> {
 }
 
 impl<T> Page<T> {
+    /// The same page, with more about each item.
+    pub fn map<U>(self, add: impl FnMut(T) -> U) -> Page<U> {
+        Page {
+            items: self.items.into_iter().map(add).collect(),
+            last: self.last,
+            bytes: self.bytes,
+        }
+    }
+
     /// Has `read` [add](Page::add) the items of one key after another, until the page is full.
     pub fn fill<'a, S>(
         sources: impl Iterator<Item = (&'a Key, S)>,

@@ -347,6 +347,17 @@ impl RawRoute {
     }
 }
 
+/// One path of one peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathName {
+    /// The peer that sent it.
+    pub from: IpAddr,
+    /// Where it leads.
+    pub key: Key,
+    /// Which of that peer's it is.
+    pub which: rib::WhichPath,
+}
+
 /// How a path did in the decision process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RankedPath {

@@ -61,13 +61,15 @@ impl UpgradingSessions<'_> {
     }
 
     /// Takes in another cluster's routes. A `request` is named by its attempt and serial number. `live` is sorted.
+    /// Routes that come without an age are dated `time_s`.
     pub fn mirror(
         &mut self,
         request: (Attempt, u64),
         live: &[u64],
         pieces: &[handover::Piece],
+        time_s: u32,
     ) -> Result<bool> {
-        self.0.mirror(request, live, pieces)
+        self.0.mirror(request, live, pieces, time_s)
     }
 
     /// Takes in another cluster's sessions.

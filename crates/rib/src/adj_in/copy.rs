@@ -7,7 +7,7 @@ use bgp::{Format, Reader, with_format};
 use bytes::Bytes;
 use ids::ShardId;
 
-use super::{AdjIn, RefreshEpoch, Routes, StaleBelow, totals::Totals};
+use super::{AdjIn, RefreshEpoch, Routes, StaleBelow, Stamp, totals::Totals};
 use crate::{
     Malformed, RouteList, RouteWriter, RunLabel,
     family::TableFormat,
@@ -21,18 +21,34 @@ impl AdjIn {
         self.list_if(shard, |_, _| true)
     }
 
+    /// The same for a copy that is to have their ages, which names each second once.
+    pub fn list_by_age(&self, shard: ShardId) -> RouteList {
+        self.list(shard, true, |_, _| true)
+    }
+
     pub(super) fn list_if(
         &self,
         shard: ShardId,
         is_wanted: impl Fn(bgp::Family, RefreshEpoch) -> bool,
     ) -> RouteList {
+        self.list(shard, false, is_wanted)
+    }
+
+    fn list(
+        &self,
+        shard: ShardId,
+        is_by_age: bool,
+        is_wanted: impl Fn(bgp::Family, RefreshEpoch) -> bool,
+    ) -> RouteList {
         let (mut list, mut buffer) = (RouteList::default(), Vec::new());
         if let Some(Routes { parts, totals, .. }) = self.routes.as_deref() {
             each_table!(parts, parts => {
-                let dated = |(set, route)| ((*totals.sets.extra(set), set), route);
-                let mut all = Vec::from_iter(parts.routes(shard).map(dated));
+                let mut all = Vec::from_iter(parts.held(shard).map(|(held, route)| {
+                    let time_s = if is_by_age { held.time_s } else { 0 };
+                    ((*totals.sets.extra(held.set), time_s, held.set), route)
+                }));
                 all.sort_unstable_by_key(|&(order, _)| order);
-                for ((epoch, _), route) in &all {
+                for ((epoch, ..), route) in &all {
                     let route = route.to_wire(&mut buffer);
                     if is_wanted(route.family, *epoch) {
                         list.push(route);
@@ -66,9 +82,9 @@ impl AdjIn {
         }
     }
 
-    /// The same for a new copy, which gets all routes whose epoch is not `below` these, and their epochs.
+    /// The same for a new copy, which gets all routes whose epoch is not `below` these, with their epochs and times.
     pub fn copy_routes(&self, list: &mut RouteList, below: StaleBelow, most_bytes: usize) -> Bytes {
-        let (mut out, mut writer, mut last_epoch) = (Vec::new(), RouteWriter::default(), 0);
+        let (mut out, mut writer, mut last) = (Vec::new(), RouteWriter::default(), (0, 0));
         let mut buffer = Vec::new();
         while let Some(name) = list.pop() {
             let Some(Routes { parts, totals, .. }) = self.routes.as_deref() else {
@@ -83,19 +99,16 @@ impl AdjIn {
                 continue;
             };
             let (epoch, attrs) = (*totals.sets.extra(set), totals.sets.bytes(set));
-            if epoch != last_epoch {
-                end_epoch(
-                    std::mem::replace(&mut last_epoch, epoch),
-                    &mut writer,
-                    &mut out,
-                );
+            let dates = (epoch, self.time_of_route(name).expect("it has been found"));
+            if dates != last {
+                end_section(std::mem::replace(&mut last, dates), &mut writer, &mut out);
             }
             writer.announce(attrs, route);
             if out.len() + writer.len() >= most_bytes.saturating_add(attrs.len()) {
                 break;
             }
         }
-        end_epoch(last_epoch, &mut writer, &mut out);
+        end_section(last, &mut writer, &mut out);
         out.into()
     }
 
@@ -107,9 +120,10 @@ impl AdjIn {
                 .array()
                 .map(RefreshEpoch::from_be_bytes)
                 .ok_or(Malformed)?;
+            let stamp = Stamp::Copied(reader.u32().ok_or(Malformed)?);
             let mut runs = Reader::new(read_counted(&mut reader)?);
             while !runs.is_empty() {
-                self.add_run(shard, Run::read(&mut runs)?, epoch)?;
+                self.add_run(shard, Run::read(&mut runs)?, (epoch, stamp))?;
             }
         }
         Ok(())
@@ -119,14 +133,14 @@ impl AdjIn {
         &mut self,
         shard: ShardId,
         run: Run<'_>,
-        epoch: RefreshEpoch,
+        (epoch, stamp): (RefreshEpoch, Stamp),
     ) -> Result<(), Malformed> {
         let Routes { parts, totals, .. } = &mut **self.routes.get_or_insert_with(Routes::new);
         let (set, mut is_in_shard) = (totals.hold_set(run.attrs.ok_or(Malformed)?, epoch), true);
         let read = with_format!(run.family, F => run.for_each::<F>(|route, _| {
             is_in_shard &= F::shard(&route.key) == shard;
             if is_in_shard {
-                totals.insert(parts.of_mut::<F>(run.family), &route, set);
+                totals.insert(parts.of_mut::<F>(run.family), &route, (set, stamp));
             }
         }));
         totals.sets.release(set);
@@ -134,9 +148,10 @@ impl AdjIn {
     }
 }
 
-fn end_epoch(epoch: RefreshEpoch, routes: &mut RouteWriter, out: &mut Vec<u8>) {
+fn end_section((epoch, time_s): (RefreshEpoch, u32), routes: &mut RouteWriter, out: &mut Vec<u8>) {
     if !routes.is_empty() {
         out.extend(epoch.to_be_bytes());
+        out.extend(time_s.to_be_bytes());
         out.extend((routes.len() as u32).to_be_bytes());
         out.extend_from_slice(&routes.take());
     }

@@ -20,6 +20,7 @@ pub struct Tap {
 struct Alike {
     family: Family,
     dated: Option<(Vec<u8>, RefreshEpoch)>,
+    time_s: Option<u32>,
     routes: RouteList,
     sizer: UpdateSizer,
 }
@@ -89,14 +90,18 @@ impl Tap {
             let (_, route, dated) = (routes.look_up(name, routes.stale_below, &mut buffer))
                 .expect("only parsed routes are listed");
             let dated = dated.as_ref().map(|(attrs, epoch)| (&attrs[..], *epoch));
+            let time_s = dated.and_then(|_| routes.time_of_route(route));
             let fits = |it: &Alike| {
-                it.family == route.family && it.dated.as_ref().map(|it| (&it.0[..], it.1)) == dated
+                it.time_s == time_s
+                    && it.family == route.family
+                    && it.dated.as_ref().map(|it| (&it.0[..], it.1)) == dated
             };
             if !all.last().is_some_and(fits) {
                 let attrs = dated.map(|it| Attributes::split_dropped(it.0).0);
                 all.push(Alike {
                     family: route.family,
                     dated: dated.map(|(attrs, epoch)| (attrs.to_vec(), epoch)),
+                    time_s,
                     routes: RouteList::default(),
                     sizer: with_format!(route.family, F => UpdateSizer::of::<F>(route.family, attrs, &widest)),
                 });
@@ -121,7 +126,7 @@ impl Tap {
         if routes.is_empty() || self.listed_shards == SHARDS {
             (self.listed_shards, self.names) = (SHARDS, std::mem::take(&mut self.changed));
         } else {
-            self.names = routes.list_shard(ShardId(self.listed_shards as u16));
+            self.names = routes.list_by_age(ShardId(self.listed_shards as u16));
             self.listed_shards += 1;
         }
     }
@@ -129,7 +134,10 @@ impl Tap {
 
 impl Alike {
     fn encode(mut self, session: &Dialect) -> Result<Run> {
-        let mut run = Run::default();
+        let mut run = Run {
+            unix_s: self.time_s,
+            ..Run::default()
+        };
         let attrs = self.dated.as_ref().map(|(received, epoch)| {
             let (attrs, discarded) = Attributes::split_dropped(received);
             (run.epoch, run.discarded) = (*epoch, discarded.to_vec().into());

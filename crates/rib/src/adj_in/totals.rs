@@ -6,6 +6,7 @@ use bgp::{ByFamily, Family, Payload, Route};
 use ids::{SHARDS, ShardId};
 
 use super::{
+    Stamp,
     census::Census,
     part::{MOST_PATH_IDS, Parts},
 };
@@ -76,14 +77,14 @@ impl Totals {
         &mut self,
         parts: &mut Parts<F>,
         route: &Route<F>,
-        set: PoolId,
+        (set, stamp): (PoolId, Stamp),
     ) -> Option<ShardId> {
         let shard = F::shard(&route.key);
         let (part, shard_bytes) = (
             parts.get_or_make(shard),
             &mut self.shard_bytes[shard.index()],
         );
-        match part.insert(route, set) {
+        match part.insert(route, set, stamp) {
             Some(old) if old.set == set => return (old.payload != route.payload).then_some(shard),
             Some(old) => {
                 *shard_bytes -= route_bytes::<F>(&route.key, self.sets.bytes(old.set));

@@ -267,6 +267,9 @@ pub(crate) struct Route {
     pub(crate) nlri_fields: Option<String>,
     /// The peer that sent it.
     pub(crate) from: IpAddr,
+    /// When that peer last changed it, in seconds since 1970, unless that is not known just now.
+    #[serde(default)]
+    pub(crate) since_s: Option<u32>,
     pub(crate) next_hop: IpAddr,
     pub(crate) as_path: String,
     pub(crate) origin: String,

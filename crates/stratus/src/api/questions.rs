@@ -15,7 +15,7 @@ use control::events::Versions;
 use control::resets::Holdings;
 use futures_util::future::join_all;
 use node::Worker;
-use node::observe::{KeyRoom, RawRoute, Selection, Share, Stats};
+use node::observe::{KeyRoom, PathName, RawRoute, Selection, Share, Stats};
 use rib::Source;
 use rib::inspect::Window;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -84,6 +84,8 @@ pub(super) enum Question {
     LacksRoom(u64),
     /// The `second_address` on which the node listens.
     SecondAddress,
+    /// When each of these paths was announced.
+    Ages(Vec<PathName>),
     /// Whether it is this node's turn to edit the configuration.
     MayEdit(NodeId),
     /// Ends that turn.
@@ -175,6 +177,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Paths(selection) => {
             call(handle, deciding, move |w, _| w.paths(&selection, room)).await
         }
+        Question::Ages(paths) => encode_answer(super::routes::ages::answer(handle, paths).await),
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {
             from,

@@ -27,12 +27,13 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
             or_dash(route.local_pref),
             or_dash(route.med),
             or_dash(candidate.igp_cost),
+            super::text::age(route),
             path(route),
         ];
         row.extend(candidate.rpki.map(|it| it.to_string()));
         row
     });
-    let mut heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, PATH");
+    let mut heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, AGE, PATH");
     heading.extend(explanation.roas.is_some().then(|| "RPKI".to_owned()));
     let whence = to.map(|peer| format!(" from the location of {peer}"));
     let mut text = verdict(explanation).unwrap_or_default();

@@ -469,12 +469,14 @@ fn restart(session: &SessionInfo) -> impl Iterator<Item = Vec<String>> {
 }
 
 /// A listing streams, so its columns cannot wait for the widest cell.
-fn route_line([prefix, next_hop, from, preference, med, path]: [&str; 6]) -> String {
-    format!("{prefix:<19} {next_hop:<15} {from:<15} {preference:>7} {med:>6}  {path}\n")
+fn route_line([prefix, next_hop, from, preference, med, age, path]: [&str; 7]) -> String {
+    format!("{prefix:<19} {next_hop:<15} {from:<15} {preference:>7} {med:>6} {age:>8}  {path}\n")
 }
 
 pub(super) fn route_heading() -> String {
-    route_line(["PREFIX", "NEXT HOP", "FROM", "LOCPREF", "MED", "PATH"])
+    route_line([
+        "PREFIX", "NEXT HOP", "FROM", "LOCPREF", "MED", "AGE", "PATH",
+    ])
 }
 
 pub(super) fn route(route: &Route) -> String {
@@ -484,9 +486,16 @@ pub(super) fn route(route: &Route) -> String {
         &route.from.to_string(),
         &or_dash(route.local_pref),
         &or_dash(route.med),
+        &age(route),
         &(route.reason.as_ref())
             .map_or_else(|| path(route), |why| format!("{}  # {why}", path(route))),
     ])
+}
+
+/// By the clock of the machine that asks.
+pub(super) fn age(route: &Route) -> String {
+    let now_s = crate::clock::unix_time().as_secs();
+    or_dash((route.since_s).map(|since_s| duration(now_s.saturating_sub(since_s.into()))))
 }
 
 /// The AS path, the origin's letter, and all the attributes that have no column.

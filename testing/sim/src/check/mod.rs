@@ -19,9 +19,11 @@
 //! | `bounds` | I9: when the routes are gone, so is their state |
 //! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
 //! | `counters` | each session's counters are those of the wire |
+//! | `ages` | each path is as old as its UPDATE |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
+pub(crate) mod ages;
 pub(crate) mod bounds;
 pub(crate) mod counters;
 mod gap;

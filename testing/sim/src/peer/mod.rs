@@ -68,6 +68,8 @@ struct Session {
     bfd: Option<bfd::Session>,
     /// What it has written, and what it has been sent.
     counted: [Wire; 2],
+    /// Where the last announcement of each route ends.
+    ends: BTreeMap<Nlri, usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,6 +163,12 @@ impl Peer {
         }
     }
 
+    /// When the last announcement of a route on this session was acknowledged.
+    pub(crate) fn acked_at(&self, route: Nlri) -> Option<Time> {
+        let session = self.session.as_ref()?;
+        session.tcp.acked_at(*session.ends.get(&route)?)
+    }
+
     /// Holds the owner's counters against both streams.
     pub(crate) fn compare_counters(&mut self, reported: &SessionCounters) -> Verdict {
         let dialect = self.dialect();
@@ -208,6 +216,9 @@ impl Peer {
                 self.number
             );
             at.checks.gap.announced(self.number, prefixes, end);
+            if let Some(session) = &mut self.session {
+                session.ends.extend(nlri.iter().map(|&one| (one, end)));
+            }
             for &one in &nlri {
                 let taken = Some(version).filter(|_| !leaks.contains(&one.prefix));
                 (at.checks.hidden).wrote(self.number, &[one], taken, Some(end), at.now);
@@ -311,6 +322,7 @@ impl Peer {
             markers: Markers::default(),
             bfd: None,
             counted: Default::default(),
+            ends: BTreeMap::new(),
         });
     }
 

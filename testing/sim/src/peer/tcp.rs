@@ -39,6 +39,8 @@ pub(crate) struct Tcp {
 
     written: Vec<u8>,
     acked: usize,
+    /// Each value that that has had, and since when.
+    acks: Vec<(usize, Time)>,
     next: usize,
     window: usize,
     window_scale: u8,
@@ -69,6 +71,7 @@ impl Tcp {
             signs: peer.extras.signs,
             written: Vec::new(),
             acked: 0,
+            acks: Vec::new(),
             next: 0,
             window: 0,
             window_scale: 0,
@@ -133,6 +136,11 @@ impl Tcp {
 
     pub(crate) fn has_delivered(&self, offset: usize) -> bool {
         self.acked >= offset
+    }
+
+    pub(super) fn acked_at(&self, offset: usize) -> Option<Time> {
+        let first = self.acks.partition_point(|it| it.0 < offset);
+        Some(self.acks.get(first)?.1)
     }
 
     pub(super) fn backlog(&self) -> usize {
@@ -201,6 +209,7 @@ impl Tcp {
         let was_shut = self.window == 0;
         self.window = usize::from(packet.window) << self.window_scale;
         if ack > self.acked || was_shut && self.window > 0 {
+            self.acks.push((ack, now));
             (self.acked, self.next) = (ack, if was_shut { ack } else { self.next.max(ack) });
             (self.duplicate_acks, self.timeout) = (0, FIRST_TIMEOUT);
             self.resend_at = (!self.all_acked()).then_some(now + self.timeout);

@@ -24,7 +24,7 @@ use std::time::Duration;
 use tracing::info;
 
 use crate::{
-    check::{Verdict, Violation, bounds, require},
+    check::{Verdict, Violation, ages, bounds, require},
     plan::Plan,
     time::{Dice, Time, millis, seconds},
     world::World,
@@ -73,6 +73,7 @@ impl Script {
     }
 
     pub(crate) fn play(&mut self) -> Verdict {
+        (self.world.machines.iter_mut()).for_each(|it| it.has_wall_clock = true);
         self.begin()?;
         for _ in 0..self.dice.within(1..4) {
             self.round()?;
@@ -268,6 +269,9 @@ impl Script {
         }
         info!("converged");
         self.world.compare_counters()?;
+        if self.world.machines.iter().all(|it| it.has_wall_clock) {
+            ages::all_are_right(&self.world)?;
+        }
         let world = &mut self.world;
         let at_risk = world.links.ends_of_hidden_faults(world.now);
         world.checks.health.settled = Some(at_risk.map(|node| world.machines[node].id).collect());

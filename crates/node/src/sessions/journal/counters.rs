@@ -70,13 +70,20 @@ impl Counters {
         self.received.end
     }
 
-    /// Counts the whole messages in `input`, which follows [`Self::input_end`].
-    pub(crate) fn count_input(&mut self, input: &[u8], dialect: Option<&Dialect>, time_s: u32) {
+    /// Counts the whole messages in `input`, which follows [`Self::input_end`]. Returns whether they have routes.
+    pub(crate) fn count_input(
+        &mut self,
+        input: &[u8],
+        dialect: Option<&Dialect>,
+        time_s: u32,
+    ) -> bool {
         let Direction { counts, end } = &mut self.received;
         let before = counts.changes();
         *end += counts.add_messages(input, dialect.map(|it| it.add_path_in)) as u64;
         self.churn = self.churn.at(time_s);
-        self.churn.changes += counts.changes() - before;
+        let changes = counts.changes() - before;
+        self.churn.changes += changes;
+        changes > 0
     }
 
     /// Counts a piece of our stream that ends at `end`, unless it was counted before this copy began.

@@ -8,6 +8,7 @@
 //! A new owner's tail therefore has everything that was ever committed, and perhaps more. It sends
 //! that tail to the other standbys, which replace theirs with it, and commits it as its own.
 
+mod arrivals;
 mod clocks;
 mod counters;
 mod followers;
@@ -18,6 +19,7 @@ mod staleness;
 
 use std::collections::VecDeque;
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use clocks::{Clocks, Elapsed, Hearing};
 pub(crate) use counters::Counters;
 pub(crate) use followers::Followers;

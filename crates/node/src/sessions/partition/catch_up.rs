@@ -246,7 +246,7 @@ impl Owner {
         };
         let (shard, is_first) = (ShardId(catch_up.shard), catch_up.rest.is_empty());
         if is_first {
-            catch_up.rest = replica.routes.list_shard(shard);
+            catch_up.rest = replica.routes.list_by_age(shard);
         }
         let swept = replica.staleness.swept;
         let routes = (replica.routes).copy_routes(&mut catch_up.rest, swept, PIECE_BYTES);

@@ -97,6 +97,7 @@ impl Slots {
         request: (Attempt, u64),
         live: &[u64],
         pieces: &[handover::Piece],
+        time_s: u32,
     ) -> Result<bool> {
         if !self.may_take(request)? || !self.feeder.full.is_empty() {
             return Ok(false);
@@ -127,7 +128,7 @@ impl Slots {
                     .sessions
                     .find(parse(&piece.peer)?, |it| it.replica.source() == id);
                 let holder = holder.map_or(id, |at| owner.sessions[at].replica.id);
-                batch.push((holder, Record::Mirrored(piece.routes.clone())));
+                batch.push((holder, Record::Mirrored(piece.routes.clone(), time_s)));
                 taken.insert((slot, id), piece.number + 1);
             }
         }
@@ -330,8 +331,8 @@ impl Owner {
         let mut records = batch.into_iter().peekable();
         while let Some((id, record)) = records.next() {
             match record {
-                Record::Mirrored(routes) => {
-                    self.feed_mirrored(id, routes, feeder);
+                Record::Mirrored(routes, time_s) => {
+                    self.feed_mirrored(id, (routes, time_s), feeder);
                     continue;
                 }
                 Record::HoldDown(hold) => self.hold_downs.apply(*hold),
@@ -339,7 +340,7 @@ impl Owner {
                 Record::Opened { origin, fed, acked } => {
                     let mut replica = Replica::new(id, *origin, fed, acked);
                     let describes_it =
-                        |it: &(_, Record)| it.0 == id && !matches!(it.1, Record::Mirrored(_));
+                        |it: &(_, Record)| it.0 == id && !matches!(it.1, Record::Mirrored(..));
                     while let Some((_, record)) = records.next_if(describes_it) {
                         match record {
                             Record::Inherited(mirror) => replica.inherit(self.take_replica(mirror)),
@@ -362,8 +363,8 @@ impl Owner {
             .replica
     }
 
-    fn feed_mirrored(&mut self, id: SessionId, routes: bytes::Bytes, feeder: &mut Feeder) {
-        if !routes.is_empty() && std::mem::take(&mut self.sources_changed) {
+    fn feed_mirrored(&mut self, id: SessionId, routes: (bytes::Bytes, u32), feeder: &mut Feeder) {
+        if !routes.0.is_empty() && std::mem::take(&mut self.sources_changed) {
             feeder.broadcast(self.tell_sources());
         }
         let (slot, changes) = (self.id(), &mut feeder.changes);

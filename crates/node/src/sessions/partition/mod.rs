@@ -251,6 +251,13 @@ impl Slots {
         self.owned.values().flat_map(|owner| &owner.sessions)
     }
 
+    /// The session of `peer` whose routes count.
+    pub(crate) fn routing_session(&self, peer: std::net::IpAddr) -> Option<&Session> {
+        let sessions = &self.owned.get(self.view.slot_of(peer))?.sessions;
+        let has_routes = |it: &Session| it.source().is_some() && !it.replica.routes.is_empty();
+        Some(&sessions[sessions.find(peer, has_routes)?])
+    }
+
     pub(crate) fn sessions_mut(&mut self) -> impl Iterator<Item = &mut Session> {
         self.owned.values_mut().flat_map(|it| &mut it.sessions)
     }

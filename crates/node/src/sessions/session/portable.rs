@@ -36,7 +36,6 @@ impl Replica {
             clocks,
             // These go with the connection, the routes or the output, or mean nothing to another cluster.
             id: _,
-            time_s: _,
             routes: _,
             adj_rib_out: _,
             unpurged: _,

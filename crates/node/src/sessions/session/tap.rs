@@ -2,7 +2,7 @@
 
 use bgp::{Attributes, Message, Update};
 use handover::{Message as _, Piece, Position, Result, Runs, refused};
-use rib::{RefreshEpoch, ShardId, StaleBelow, Tap};
+use rib::{RefreshEpoch, ShardId, StaleBelow, Stamp, Tap};
 
 use super::{Replica, Session};
 use crate::upgrade::Departure;
@@ -157,7 +157,7 @@ impl Replica {
     /// Takes in the routes of a piece, and reports each real change.
     pub(crate) fn mirror(
         &mut self,
-        routes: bytes::Bytes,
+        (routes, time_s): (bytes::Bytes, u32),
         mut changed: impl FnMut(RefreshEpoch, ShardId, bgp::WireRoute<'_>, Option<&[u8]>),
     ) -> Result<()> {
         let peer = self.peer();
@@ -171,6 +171,7 @@ impl Replica {
         let mut decoder = bgp::Decoder::default();
         for run in Runs::decode(routes)?.runs {
             self.routes.set_epoch(run.epoch);
+            (self.routes).set_stamp(Stamp::Copied(run.unix_s.unwrap_or(time_s)));
             let (mut rest, dialect) = match run.earlier_updates.is_empty() {
                 true => (&run.updates[..], Tap::dialect(&agreed.dialect)),
                 false => (

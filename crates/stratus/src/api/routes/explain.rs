@@ -15,13 +15,15 @@ use bgp::Key;
 use cluster::Map;
 use config::{Config, LocationId};
 use node::Threads;
-use node::observe::{RankedPath, RawRoute};
+use node::observe::{PathName, RankedPath, RawRoute};
 use rib::inspect::Importer;
 use rib::{Source, shard_of};
 
 use super::tables::COPYING;
-use super::{parse, readable, require_room_for};
-use crate::api::model::{Candidate, Cause, ExplainQuery, Explanation, Fate, Match, WhyQuery};
+use super::{ages, parse, readable, require_room_for};
+use crate::api::model::{
+    Candidate, Cause, ExplainQuery, Explanation, Fate, Match, Route, WhyQuery,
+};
 use crate::api::peers::quarantine::show_guarded;
 use crate::api::questions::{Offer, Question, owns};
 use crate::api::{Api, Failure, Reply, View, name_of};
@@ -40,6 +42,8 @@ pub(crate) struct Paths {
     pub(crate) accepted: Vec<RankedPath>,
     /// Those that the shard's owner does not hold.
     pub(crate) others: Vec<(RawRoute, Fate)>,
+    /// Those of `accepted`, and then those of `others`.
+    names: Vec<PathName>,
     pub(crate) silent_nodes: BTreeSet<String>,
 }
 
@@ -107,6 +111,11 @@ impl Api {
         let destination = rib::inspect::destination(&paths.key);
         let roas = roas_and_costs.as_ref().zip(destination.unicast_prefix());
 
+        let mut times = (self
+            .announcement_times(map, std::mem::take(&mut paths.names))
+            .await)
+            .into_iter();
+
         // There is room for the text of one answer, so no other request may run from here on.
         let mut fates = fates.into_iter();
         let accepted = paths.accepted.iter().map(|ranked| {
@@ -124,13 +133,17 @@ impl Api {
         let candidates = accepted
             .chain(others)
             .filter_map(|(route, lost_at, igp_cost, fate)| {
+                let since_s = times.next().flatten();
                 Some(Candidate {
                     lost_at,
                     igp_cost,
                     fate,
                     rpki: (roas_and_costs.as_ref())
                         .and_then(|it| it.validity(destination, &route.attrs, config.router.asn)),
-                    route: readable(route)?,
+                    route: Route {
+                        since_s,
+                        ..readable(route)?
+                    },
                 })
             });
         Ok(Json(Explanation {
@@ -191,7 +204,10 @@ impl Api {
         offers.sort_by_key(|(source, id, _)| (source.address, *id));
         let (config, deadline) = (&self.running(map)?.config, Instant::now() + IMPORT_TIME);
         let (roas_and_costs, mut others) = (self.outside_roas_and_costs().await?, Vec::new());
-        for (source, _, route) in offers {
+        let mut names =
+            Vec::from_iter((accepted.iter()).map(|it| ages::name(&it.route, Some(it.path_id))));
+        for (source, path_id, route) in offers {
+            names.push(ages::name(&route, Some(path_id)));
             let fate =
                 why_absent(map, (config, &roas_and_costs), (&source, &route), deadline).await;
             others.push((route, fate));
@@ -200,6 +216,7 @@ impl Api {
             key,
             accepted,
             others,
+            names,
             silent_nodes,
         };
         Ok((name_of(map, owner), paths))

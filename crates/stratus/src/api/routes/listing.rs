@@ -23,7 +23,7 @@ use rib::{Decision, UpdateGroups};
 use super::lookup::Lookup;
 use super::tables::{self, Piece, Whose, in_slices};
 use super::walk::{Walk, following};
-use super::{PAUSE_PER_PAGE, json_lines, parse, readable, streamed, too_long};
+use super::{PAUSE_PER_PAGE, ages, json_lines, parse, readable, streamed, too_long};
 use crate::api::model::{Match, Route, RouteQuery};
 use crate::api::peers::quarantine::show_guarded;
 use crate::api::questions::Question;
@@ -75,8 +75,16 @@ enum Rules {
 /// A route's attributes as they are listed, and the reason for its refusal.
 type Shown = (Vec<u8>, Option<String>);
 
-/// Routes, each with the other fields of its NLRI, and the reason for its refusal.
-type Listed = Vec<(RawRoute, Option<String>, Option<String>)>;
+type Listed = Vec<Line>;
+
+struct Line {
+    route: RawRoute,
+    /// The id that its peer gave it, if the table has that.
+    path_id: Option<u32>,
+    nlri_fields: Option<String>,
+    reason: Option<String>,
+    since_s: Option<u32>,
+}
 
 /// One page in the making.
 struct Page<'a> {
@@ -210,16 +218,18 @@ impl<'a> Page<'a> {
             }
             self.bytes += ROUTE_BYTES + attrs.len();
             let (key, attrs, reason) = (key.clone(), attrs.clone(), reason.clone());
-            (self.routes).push((
-                RawRoute {
+            self.routes.push(Line {
+                route: RawRoute {
                     labels: nlri.labels(&key),
                     key,
                     from,
                     attrs,
                 },
-                nlri.fields(&row.key),
+                path_id: matches!(self.listing.table, Table::Received(..)).then_some(row.path_id),
+                nlri_fields: nlri.fields(&row.key),
                 reason,
-            ));
+                since_s: None,
+            });
         };
         let best = || Decision::from_bytes(bytes).ok().and_then(Decision::best);
         let likeness = |class| (number, row.set, key.family(), class);
@@ -375,16 +385,18 @@ impl Listing {
                 && self
                     .search
                     .matches(from, &attrs, &mut Attributes::default());
-            is_listed.then_some((
-                RawRoute {
+            is_listed.then_some(Line {
+                route: RawRoute {
                     key,
                     labels: Vec::new(),
                     from,
                     attrs,
                 },
-                None,
-                None,
-            ))
+                path_id: None,
+                nlri_fields: None,
+                reason: None,
+                since_s: None,
+            })
         };
         dialect.families.iter().filter_map(of_family).collect()
     }
@@ -554,7 +566,11 @@ impl Api {
         if last.is_some() {
             tokio::time::sleep(PAUSE_PER_PAGE).await;
         }
-        Ok((make(page.routes), following(&keys, piece.routes(), last)))
+        let mut lines = page.routes;
+        let names = lines.iter().map(|it| ages::name(&it.route, it.path_id));
+        let times = self.announcement_times(&map, names.collect()).await;
+        (lines.iter_mut().zip(times)).for_each(|(line, time_s)| line.since_s = time_s);
+        Ok((make(lines), following(&keys, piece.routes(), last)))
     }
 
     async fn next_pages<T>(
@@ -577,17 +593,14 @@ impl Api {
 }
 
 fn as_lines(routes: Listed) -> Bytes {
-    json_lines(
-        routes
-            .into_iter()
-            .filter_map(|(route, nlri_fields, reason)| {
-                Some(Route {
-                    nlri_fields,
-                    reason,
-                    ..readable(&route)?
-                })
-            }),
-    )
+    json_lines(routes.into_iter().filter_map(|line| {
+        Some(Route {
+            nlri_fields: line.nlri_fields,
+            reason: line.reason,
+            since_s: line.since_s,
+            ..readable(&line.route)?
+        })
+    }))
 }
 
 fn no_session(peer: IpAddr) -> Failure {
@@ -620,7 +633,7 @@ pub(crate) async fn list(
             let mut walk = Walk::new();
             while matches!(matching, Match::Longest) && !walk.is_over() {
                 let pages = api.next_pages(&listing, &mut walk, |it| it).await?;
-                for (route, ..) in pages.iter().flatten() {
+                for Line { route, .. } in pages.iter().flatten() {
                     listing
                         .within
                         .iter_mut()

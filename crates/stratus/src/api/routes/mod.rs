@@ -1,5 +1,6 @@
 //! Routes as the API shows them, and the pages of accepted paths that a dump is made of.
 
+pub(super) mod ages;
 pub(super) mod counts;
 pub(super) mod explain;
 pub(super) mod listing;
@@ -11,6 +12,7 @@ mod walk;
 pub(super) mod why;
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -33,13 +35,14 @@ use super::{Api, Failure};
 pub(super) const PAUSE_PER_PAGE: Duration = Duration::from_millis(1);
 
 impl Api {
-    /// Accepted paths, in order of prefix and then the best first.
-    pub(super) async fn paths(&self, selection: Selection) -> Result<Page<RankedPath>, Failure> {
+    /// Accepted paths, in order of prefix and then the best first, with the map under which they were read.
+    pub(super) async fn paths(
+        &self,
+        selection: Selection,
+    ) -> Result<(Arc<Map>, Page<RankedPath>), Failure> {
         let (map, shard) = (self.view_again().await?.map, selection.shard);
-        Ok(self
-            .ask_decider(&map, shard, Question::Paths(selection))
-            .await?
-            .1)
+        let (_, page) = (self.ask_decider(&map, shard, Question::Paths(selection))).await?;
+        Ok((map, page))
     }
 
     /// Every page of every shard.
@@ -120,6 +123,7 @@ pub(super) fn readable(route: &RawRoute) -> Option<Route> {
             labels: route.labels.clone(),
             nlri_fields: None,
             from: route.from,
+            since_s: None,
             next_hop: Ipv4Addr::UNSPECIFIED.into(),
             as_path: String::new(),
             origin: String::new(),
@@ -144,6 +148,7 @@ fn describe(route: &RawRoute) -> Option<Route> {
         labels: route.labels.clone(),
         nlri_fields: None,
         from: route.from,
+        since_s: None,
         next_hop: attrs.next_hop,
         as_path: attrs.as_path.to_string(),
         origin: attrs.origin.to_string(),

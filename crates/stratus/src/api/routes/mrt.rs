@@ -11,9 +11,9 @@ use axum::response::Response;
 use bgp::{Family, Prefix};
 use bytes::{BufMut, Bytes};
 use futures_util::{StreamExt, stream};
-use node::observe::{PeerInfo, RankedPath};
+use node::observe::{Page, PeerInfo, RankedPath, Selection};
 
-use super::streamed;
+use super::{ages, streamed};
 use crate::api::{Api, Failure, unix_time};
 
 const TABLE_DUMP_V2: u16 = 13;
@@ -22,6 +22,9 @@ const RIB_IPV4_UNICAST: u16 = 2;
 const RIB_IPV6_UNICAST: u16 = 4;
 const RIB_IPV4_UNICAST_ADDPATH: u16 = 8;
 const RIB_IPV6_UNICAST_ADDPATH: u16 = 10;
+
+/// A path, and when it was announced. The format has only zero for a time that is not known.
+type Dated = (RankedPath, Option<u32>);
 
 struct Writer {
     time_s: u32,
@@ -38,14 +41,21 @@ pub(crate) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
         sequence: 0,
     };
     let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
-    let pages = api.pages(|api, selection| async move { api.paths(selection).await });
+    let pages = api.pages(dated_paths);
     let records = pages.map(move |paths| {
         let paths = paths?;
-        super::require_room_for(paths.iter().map(|it| &it.route), usize::MAX)?;
+        super::require_room_for(paths.iter().map(|it| &it.0.route), usize::MAX)?;
         writer.routes(&paths)
     });
     let all = stream::iter([Ok(index)]).chain(records);
     Ok(streamed("application/octet-stream", all))
+}
+
+async fn dated_paths(api: Api, selection: Selection) -> Result<Page<Dated>, Failure> {
+    let (map, page) = api.paths(selection).await?;
+    let names = (page.items.iter()).map(|path| ages::name(&path.route, Some(path.path_id)));
+    let mut times = (api.announcement_times(&map, names.collect()).await).into_iter();
+    Ok(page.map(|path| (path, times.next().flatten())))
 }
 
 impl Writer {
@@ -80,10 +90,10 @@ impl Writer {
         out.into()
     }
 
-    fn routes(&mut self, paths: &[RankedPath]) -> Result<Bytes, Failure> {
+    fn routes(&mut self, paths: &[Dated]) -> Result<Bytes, Failure> {
         let mut out = Vec::new();
-        for paths in paths.chunk_by(|a, b| a.route.key == b.route.key) {
-            let key = &paths[0].route.key;
+        for paths in paths.chunk_by(|a, b| a.0.route.key == b.0.route.key) {
+            let key = &paths[0].0.route.key;
             if let Some(prefix) = key.prefix().filter(|it| it.family() == key.family()) {
                 self.prefix(&mut out, prefix, paths)?;
             }
@@ -105,19 +115,19 @@ impl Writer {
         &mut self,
         out: &mut Vec<u8>,
         prefix: Prefix,
-        paths: &[RankedPath],
+        paths: &[Dated],
     ) -> Result<(), Failure> {
-        let with_ids = paths.iter().any(|path| path.path_id != 0);
-        let fitting = (paths.iter()).filter_map(|p| Some((p, attributes(prefix, &p.route.attrs)?)));
+        let with_ids = paths.iter().any(|(path, _)| path.path_id != 0);
+        let fitting =
+            (paths.iter()).filter_map(|p| Some((p, attributes(prefix, &p.0.route.attrs)?)));
         let entries: Vec<_> = fitting.take(0xffff).collect();
         let mut body = self.sequence.to_be_bytes().to_vec();
         self.sequence = self.sequence.wrapping_add(1);
         prefix.write(&mut body);
         body.put_u16(entries.len() as u16);
-        for (path, attributes) in entries {
+        for ((path, since_s), attributes) in entries {
             body.put_u16(self.index_of(path.route.from)?);
-            // A route's age is not kept, because no decision may depend on it.
-            body.put_u32(self.time_s);
+            body.put_u32(since_s.unwrap_or(0));
             if with_ids {
                 body.put_u32(path.path_id);
             }

@@ -80,7 +80,8 @@ impl Service {
                 };
                 let some = Vec::from_iter(left.drain(..left.iter().take_while(fits).count()));
                 self.until(group, "it takes no more routes", move |it| {
-                    Ok(it.mirror(request, &live, &some)?.then_some(()))
+                    let time_s = crate::clock::unix_time().as_secs() as u32;
+                    Ok(it.mirror(request, &live, &some, time_s)?.then_some(()))
                 })
                 .await?;
                 if left.is_empty() {
