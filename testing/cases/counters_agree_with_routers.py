@@ -2,14 +2,16 @@
 """Each peer's counters agree with FRR's and BIRD's own, through deaths, a new standby and a hand-over. Its number names no bug.
 
 FRR counts messages by type, and BIRD counts routes. A scripted peer knows what it has sent, and a client that does not
-read is left behind for the hand-over to write out. With STRATUS_SECOND_BIN, the last release speaks first: the counters
-must then begin at the hand-over and say so, and that release must take the sessions back.
+read is left behind for the hand-over to write out. Three paths keep the times of their last changes, in every answer of
+every node. With STRATUS_SECOND_BIN, the last release speaks first: counters and ages must then begin at the hand-over, and
+that release must take the sessions back.
 """
 
 from reports import *
 from upgrade import begin_with, pair_of
 
-FRR, BIRD, NOISY, SLOW = (f"198.19.0.{n}" for n in (1, 2, 3, 4))
+FRR, BIRD, NOISY, SLOW, STEADY = (f"198.19.0.{n}" for n in (1, 2, 3, 4, 5))
+AGED = "12.0.0.0/8", "13.0.0.0/8", "2001:db8:ffff::/48"
 FRR_TEXT = f"""router bgp 65000
  bgp router-id {FRR}
  no bgp network import-check
@@ -38,6 +40,36 @@ class Peers:
         self.noisy, self.slow_got = net.peer(NOISY, hold=0), [0, 0]
         self.slow = net.peer(SLOW, [V4], hold=0, buffer=4096, seen=self.note)
         assert until(lambda: all(self.session(it).get("state") == "established" for it in (FRR, BIRD)), 30)
+
+    def age_paths(self):
+        """The first path is only repeated later, the second changes, and the third comes then."""
+        self.steady, self.times = self.net.peer(STEADY, hold=0), {}
+        keys = [route(V6 if ":" in it else V4, it) for it in AGED]
+        for changes in (0, 1), (1, 2):
+            began, more = int(time.time()), attribute(0xC0, 8, struct.pack("!I", changes[0]))
+            self.steady.send(self.steady.announcement(keys[:1]) + b"".join(self.steady.announcement([keys[n]], more) for n in changes if n))
+            assert until(self.steady.acknowledged, 10)
+            self.times |= {AGED[n]: range(began - 1, int(time.time()) + 2) for n in changes}
+            time.sleep(4)
+
+    def ages(self, node):
+        """What each command of one node says of each path."""
+        for prefix in AGED:
+            for words in [], ["--from", STEADY], ["--all"], ["--to", NOISY]:
+                yield prefix, words, json.loads(self.ask("--json", "show", "route", prefix, *words, node=node) or "{}").get("since_s")
+            for path in json.loads(self.ask("--json", "explain", prefix, node=node))["paths"]:
+                yield prefix, "explain", path["route"]["since_s"]
+        self.ask("dump", "mrt", file := f"{self.net.files}/table.mrt", node=node)
+        with open(file, "rb") as dump:
+            records = dump.read()
+        for prefix in AGED:
+            entry = re.search(re.escape(nlri(prefix)) + rb"\0\1..(....)..\x40\1\1", records, re.DOTALL)
+            yield prefix, "dump mrt", entry and int.from_bytes(entry[1], "big")
+
+    def wrong_ages(self):
+        answers = [it for node in self.pair.old.living() for it in self.ages(node)]
+        found = [f"{how} dates {prefix} {time_s}, outside {self.times[prefix]}" for prefix, how, time_s in answers if time_s not in self.times[prefix]]
+        return found + ["the answers differ"] * (len({(prefix, time_s) for prefix, _, time_s in answers}) != len(AGED))
 
     def note(self, _peer, _key, _path_id, found):
         self.slow_got[not found] += 1
@@ -96,7 +128,7 @@ class Peers:
         while (found := self.differences()) and time.monotonic() < deadline:
             time.sleep(0.2)
         say(when, self.compared)
-        return [f"{when}: {it}" for it in found]
+        return [f"{when}: {it}" for it in found + self.wrong_ages()]
 
     def kill_owner(self, address):
         node = int(self.peer(address)["owner"][1:])
@@ -108,7 +140,7 @@ class Peers:
 
     def shows(self):
         ranked = self.ask("show", "summary", "--sort", "churn")
-        print(ranked + self.ask("show", "peer", NOISY))
+        print(ranked + self.ask("show", "peer", NOISY) + self.ask("show", "route", AGED[0]) + self.ask("explain", AGED[1]))
         metrics = "".join(self.net.sh(host, f"curl -s 127.0.0.1:{self.pair.old.api}/metrics") for host in self.pair.old.hosts)
         sample = f'stratus_peer_withdrawals_total{{peer="{NOISY}",direction="received",family="ipv6"}} {self.sent[V6][1]}\n'
         return ["the noisy peer is not the first"] * (re.search(r"(?m)^198\.19\S+", ranked)[0] != NOISY) + [f"no {sample}"] * (sample not in metrics)
@@ -116,7 +148,10 @@ class Peers:
 
 def from_the_last_release(peers):
     peers.churn()
+    began = int(time.time())
     found = peers.pair.hand_over()
+    peers.times = dict.fromkeys(AGED, range(began - 1, int(time.time()) + 2))
+    found += [it for it in peers.wrong_ages() if "outside" in it]
     peers.sent = {V4: [0, 0], V6: [0, 0]}
     peers.churn()
     found += ["`show peer` does not say where they begin"] * ("begin at the hand-over" not in peers.ask("show", "peer", NOISY))
@@ -128,13 +163,14 @@ def check(net):
     pair = pair_of(net, clients='families = ["ipv4", "ipv6"]', deferral_time=1)
     pair.start()
     peers = Peers(net, pair)
+    peers.age_paths()
     if OLD:
         return from_the_last_release(peers)
     peers.churn()
     found = peers.judge("at first")
     peers.slow.reads = False
     # After each death a new standby is given the counts, and the last owners have them in no other way.
-    for address in FRR, NOISY, SLOW:
+    for address in FRR, STEADY, NOISY, STEADY, SLOW:
         node = peers.kill_owner(address)
         pair.old.start(node)
         pair.old.settle()

@@ -5,16 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use bgp::AttrView;
 use cluster::{Map, NodeId};
 use futures_util::future::{join_all, try_join_all};
 use node::observe::{PathName, RawRoute};
 use rib::WhichPath;
+use tokio::time::Instant;
 
 use crate::api::questions::Question;
-use crate::api::{Api, peers};
+use crate::api::{Api, lock, peers};
 use crate::handle::{Handle, NoAnswer};
+
+const LEFT_OUT_FOR: Duration = Duration::from_secs(5);
 
 /// The Loc-RIB does not keep the id that a path had at its source, so that is then told by its next hop.
 pub(super) fn name(route: &RawRoute, path_id: Option<u32>) -> PathName {
@@ -48,18 +53,23 @@ fn join(count: usize, parts: Vec<(Vec<usize>, Vec<Option<u32>>)>) -> Vec<Option<
     all
 }
 
-impl Api {
+/// Asks the sessions' owners on behalf of one listing.
+#[derive(Default)]
+pub(super) struct Ages {
+    /// Until when each node that gave no answer is left out. Every page would wait for it otherwise.
+    silent: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Ages {
     /// In seconds since 1970. A path has none if it has just gone, or its session is moving.
-    pub(super) async fn announcement_times(
-        &self,
-        map: &Map,
-        paths: Vec<PathName>,
-    ) -> Vec<Option<u32>> {
+    pub(super) async fn of(&self, api: &Api, map: &Map, paths: Vec<PathName>) -> Vec<Option<u32>> {
         let ask = async |(owner, (places, paths)): (Option<NodeId>, Part)| {
-            Some((
-                places,
-                self.try_to_ask(owner?, Question::Ages(paths)).await?,
-            ))
+            let owner = owner.filter(|it| lock(&self.silent).get(it) < Some(&Instant::now()))?;
+            let times = api.try_to_ask(owner, Question::Ages(paths)).await;
+            if times.is_none() {
+                lock(&self.silent).insert(owner, Instant::now() + LEFT_OUT_FOR);
+            }
+            Some((places, times?))
         };
         let (count, parts) = (
             paths.len(),

@@ -111,10 +111,8 @@ impl Api {
         let destination = rib::inspect::destination(&paths.key);
         let roas = roas_and_costs.as_ref().zip(destination.unicast_prefix());
 
-        let mut times = (self
-            .announcement_times(map, std::mem::take(&mut paths.names))
-            .await)
-            .into_iter();
+        let (ages, names) = (ages::Ages::default(), std::mem::take(&mut paths.names));
+        let mut times = ages.of(self, map, names).await.into_iter();
 
         // There is room for the text of one answer, so no other request may run from here on.
         let mut fates = fates.into_iter();

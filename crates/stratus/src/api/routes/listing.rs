@@ -55,6 +55,7 @@ struct Listing {
     search: Search,
     within: Option<Lookup>,
     validity: Option<config::Validity>,
+    ages: ages::Ages,
 }
 
 /// The rules that make the routes of a listing from a piece of its table.
@@ -340,6 +341,7 @@ impl Listing {
             search,
             within: None,
             validity: query.rpki,
+            ages: ages::Ages::default(),
         })
     }
 
@@ -568,7 +570,7 @@ impl Api {
         }
         let mut lines = page.routes;
         let names = lines.iter().map(|it| ages::name(&it.route, it.path_id));
-        let times = self.announcement_times(&map, names.collect()).await;
+        let times = listing.ages.of(self, &map, names.collect()).await;
         (lines.iter_mut().zip(times)).for_each(|(line, time_s)| line.since_s = time_s);
         Ok((make(lines), following(&keys, piece.routes(), last)))
     }

@@ -54,7 +54,8 @@ pub(crate) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
 async fn dated_paths(api: Api, selection: Selection) -> Result<Page<Dated>, Failure> {
     let (map, page) = api.paths(selection).await?;
     let names = (page.items.iter()).map(|path| ages::name(&path.route, Some(path.path_id)));
-    let mut times = (api.announcement_times(&map, names.collect()).await).into_iter();
+    let times = ages::Ages::default().of(&api, &map, names.collect()).await;
+    let mut times = times.into_iter();
     Ok(page.map(|path| (path, times.next().flatten())))
 }
 
