@@ -11,7 +11,7 @@ from reports import *
 from upgrade import begin_with, pair_of
 
 FRR, BIRD, NOISY, SLOW, STEADY = (f"198.19.0.{n}" for n in (1, 2, 3, 4, 5))
-AGED = "12.0.0.0/8", "13.0.0.0/8", "2001:db8:ffff::/48"
+AGED = "12.0.0.0/24", "13.0.0.0/24", "2001:db8:ffff::/48"
 FRR_TEXT = f"""router bgp 65000
  bgp router-id {FRR}
  no bgp network import-check
@@ -63,7 +63,7 @@ class Peers:
         with open(file, "rb") as dump:
             records = dump.read()
         for prefix in AGED:
-            entry = re.search(re.escape(nlri(prefix)) + rb"\0\1..(....)..\x40\1\1", records, re.DOTALL)
+            entry = re.search(re.escape(nlri(prefix)) + b"\0\1..(....)..\x40\1\1", records, re.DOTALL)
             yield prefix, "dump mrt", entry and int.from_bytes(entry[1], "big")
 
     def wrong_ages(self):
