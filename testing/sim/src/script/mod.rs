@@ -8,6 +8,7 @@ mod classes;
 mod dead_peers;
 mod dismissals;
 mod faults;
+mod keys;
 mod leaks;
 mod levers;
 mod operations;
@@ -80,6 +81,9 @@ impl Script {
         }
         if self.world.plan.has_classes {
             self.regroup()?;
+        }
+        if self.world.plan.changes_keys {
+            self.change_keys()?;
         }
         if self.world.plan.backbone && self.dice.percent(20) {
             self.outstay_restart_time()?;
