@@ -23,6 +23,9 @@ A segment with another key that moves nothing may be a late copy, or a retransmi
 
 Stratus never moves to a new key first. RFC 4808 would, but a peer with one key would then drop a segment and log it at each try.
 
+A wrong signature on 1,000 bytes took 3.3 µs to refuse with one key and 3.7 with three. On a bare segment it took 0.44 and 0.88 µs. These are the best of 20 rounds in a test build, on a busy machine.
+With Linux peers that changed keys under load while nodes were killed and the sessions handed over, no client's routes paused for more than 0.31 s (`keys_change_in_service.py`, two runs).
+
 ## Removing a key
 
 The key that a session has journalled must be in its chain, or it ends with a Cease. So `password` to a chain that holds it, a new id for the same secret, and a chain back to a `password` reset nobody.
