@@ -14,6 +14,7 @@ const RECENT: Duration = Duration::from_secs(60);
 pub(super) struct Overflow {
     is_full: bool,
     stops_floods: bool,
+    is_near: bool,
     last_at: Option<Instant>,
 }
 
@@ -31,6 +32,7 @@ impl Overflow {
         self.is_full = exceeds(room_bytes, self.is_full);
         let delays_joiners = |it: usize| exceeds(it.min(room_bytes / 4), self.stops_floods);
         self.stops_floods = self.is_full || joiner_bytes.is_some_and(delays_joiners);
+        self.is_near = 2 * bytes > joiner_bytes.map_or(room_bytes, |it| it.min(room_bytes / 4));
         if self.is_full {
             if !self.is_recent(now) {
                 tracing::warn!(
@@ -44,6 +46,11 @@ impl Overflow {
 
     pub(super) fn stops_floods(&self) -> bool {
         self.stops_floods
+    }
+
+    /// Whether old values take half of what would stop floods.
+    pub(super) fn is_near(&self) -> bool {
+        self.is_near
     }
 
     pub(super) fn is_recent(&self, now: Instant) -> bool {

@@ -310,6 +310,8 @@ pub(crate) struct Want {
     pub(crate) adj_rib_out: AdjRibOut,
     /// Counts the session's wants.
     pub(crate) number: u64,
+    /// For how long its output has lately waited for the peer's window or link.
+    pub(crate) backed_up_for: std::time::Duration,
 }
 
 pub(crate) struct Offer {

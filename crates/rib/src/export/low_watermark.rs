@@ -2,7 +2,7 @@
 //!
 //! Every node with a copy of a session must be able to tell its views, so they keep all changes from this
 //! index on. While peers are behind it trails the present, so that they can follow each other (`cache`).
-//! While VPN tables are loaded it also waits for the last peer that follows their `chain`.
+//! While VPN tables are loaded it also waits for the last peer that follows their `chain`, and under heavy churn for the oldest of the `milestones`.
 
 use ids::LogIndex;
 
@@ -32,12 +32,13 @@ impl LowWatermark {
         self.followers = [None; 2];
     }
 
-    pub(super) fn raise(&mut self, changed: LogIndex) -> LogIndex {
+    /// It does not pass a `milestone` to which peers may yet go.
+    pub(super) fn raise(&mut self, changed: LogIndex, milestone: Option<LogIndex>) -> LogIndex {
         let last = std::mem::replace(&mut self.last, changed);
         self.recent.rotate_left(1);
         self.recent[LOW_WATERMARK_LAG - 1] = std::mem::take(&mut self.has_backlog).then_some(last);
         let wanted = self.recent.iter().flatten().next().unwrap_or(&changed);
-        let wanted = self.followers.iter().flatten().fold(wanted, Ord::min);
+        let wanted = (self.followers.iter().flatten().chain(&milestone)).fold(wanted, Ord::min);
         self.index = self.index.max(*wanted);
         self.followers = [None, self.followers[0]];
         self.index

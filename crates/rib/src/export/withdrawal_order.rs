@@ -102,7 +102,7 @@ impl Lane<'_> {
     /// Whether the peer may lack a route that replaces a withdrawn one. In a first table only those count that arrived
     /// during the session, or no withdrawal could ever overtake it.
     #[inline]
-    fn may_lack_replacement(&self) -> bool {
+    pub(super) fn may_lack_replacement(&self) -> bool {
         let replaced = self.source.last_replacement();
         replaced > LogIndex(0)
             && self.adj_rib_out.skips == 0

@@ -98,6 +98,7 @@ impl Crowd {
                     dialect: ipv4(),
                     adj_rib_out,
                     number: self.index,
+                    backed_up_for: Default::default(),
                 })));
             }
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::timers::Sample;
 use super::{Fsm, Replica};
-use crate::clock::Tick;
+use crate::clock::{TICK, Tick};
 use crate::messages::Reading;
 use crate::sessions::journal::{Hearing, Record};
 
@@ -48,6 +48,11 @@ impl ReadingMeter {
     /// Whether it needs no review while all output is acknowledged.
     pub(super) fn is_at_rest(&self) -> bool {
         self.full_for.is_zero() && !self.has_caused_backlog
+    }
+
+    /// For how long output has lately waited for the peer. A single tick may have found that by chance.
+    pub(super) fn backed_up_for(&self) -> Duration {
+        self.full_for * u32::from(self.full_for > TICK + TICK / 2)
     }
 
     /// `stalls` is TCP's count of them.
