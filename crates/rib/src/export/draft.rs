@@ -55,6 +55,15 @@ struct List {
     sizer: UpdateSizer,
 }
 
+/// How far a draft had come before some row.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    lines: usize,
+    unsendable: usize,
+    needless: usize,
+    lacks_block: bool,
+}
+
 pub(super) struct Draft<'a, F: TableFormat> {
     family: Family,
     dialect: &'a Dialect,
@@ -228,6 +237,24 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         }
         list.lines[1] = line;
         self.lines.push((route, END));
+    }
+
+    pub(super) fn mark(&self) -> Mark {
+        Mark {
+            lines: self.lines.len(),
+            unsendable: self.unsendable,
+            needless: self.needless,
+            lacks_block: self.lacks_block,
+        }
+    }
+
+    /// Writes only what it had at a mark. A list ends at the first of its lines that is gone.
+    pub(super) fn write_until(mut self, mark: Mark) -> Part {
+        self.lines.truncate(mark.lines);
+        (self.lists).retain(|list| (list.lines[0] as usize) < mark.lines);
+        (self.unsendable, self.needless) = (mark.unsendable, mark.needless);
+        self.lacks_block = mark.lacks_block;
+        self.write()
     }
 
     /// Lays the lists out as `parcel` describes.

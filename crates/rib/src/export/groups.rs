@@ -23,6 +23,8 @@ pub(super) struct GroupState {
     pub(super) health: Health,
     /// The index from which its last step was encoded, and where that ends.
     pub(super) frontier: (LogIndex, Position),
+    /// Whether one of its steps has been too long since the last trim, and between the last two.
+    pub(super) was_cut: [bool; 2],
     idle_trims: u64,
 }
 
@@ -55,6 +57,7 @@ impl Groups {
                 group: Arc::clone(group),
                 health: Health::Sound,
                 frontier: Default::default(),
+                was_cut: [false; 2],
                 idle_trims: 0,
             }
         });
@@ -134,7 +137,7 @@ impl Groups {
     /// Forgets those that no session has, and that have not been asked for lately.
     pub(super) fn trim(&mut self) {
         self.states.retain(|_, state| {
-            state.idle_trims += 1;
+            (state.idle_trims, state.was_cut) = (state.idle_trims + 1, [false, state.was_cut[0]]);
             let stays = state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1;
             if !stays {
                 self.sieve.remove(&state.group);

@@ -5,6 +5,7 @@ use std::ops::{AddAssign, Range};
 use ids::LogIndex;
 
 use crate::{
+    Position,
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
     loc_rib::{Bucket, Table, Value},
@@ -29,6 +30,12 @@ pub(super) struct Row<F: TableFormat> {
     /// The levels that it had, the newest first. None if those have been shed.
     pub(super) old: Option<Range<u32>>,
     pub(super) new: Range<u32>,
+}
+
+impl<F: TableFormat> Row<F> {
+    pub(super) fn position(&self) -> Position {
+        self.bucket.position::<F>(&self.key)
+    }
 }
 
 /// A route with its bucket and its period, and its old value and its new one.

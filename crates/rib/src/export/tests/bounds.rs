@@ -36,6 +36,27 @@ fn long_attributes_make_more_chunks_and_not_longer_ones() {
     }
 }
 
+/// Bug 542.
+#[test]
+fn a_step_that_is_too_long_keeps_what_has_fitted() {
+    for origins in [1, 400] {
+        let mut bench = Bench::loaded(0);
+        let mut level = bench.joined(Peer::new(1));
+        bench.exporter.limits.near_changes = usize::MAX;
+        bench.decide((0..400).map(|n| (prefix(n), padded(n % origins, 1 + n, 50))));
+        for peer in [&mut level, &mut Peer::new(2)] {
+            let had_bytes = bench.exporter.steps.encoded_bytes;
+            assert!(bench.settle(&mut [peer]));
+            let encoded_bytes = bench.exporter.steps.encoded_bytes - had_bytes;
+            assert!(
+                encoded_bytes < peer.bytes() * 5 / 4,
+                "{encoded_bytes} for {}",
+                peer.bytes()
+            );
+        }
+    }
+}
+
 #[test]
 fn what_a_policy_adds_counts_too() {
     let (mut bench, mut peer) = (
