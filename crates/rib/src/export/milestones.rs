@@ -155,6 +155,8 @@ impl Pull<'_> {
         };
         // A path that is quarantined may have been replaced by now, and a value that was shed is sent as it is now.
         if !verdict.is_exact() {
+            #[cfg(test)]
+            self.steps.ways_taken.push("milestones that are given up");
             return Progress::Left;
         }
         self.send(&verdict, None);
