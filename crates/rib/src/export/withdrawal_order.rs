@@ -12,7 +12,7 @@
 //!
 //! A view has one set of rules and one filter, also for the routes whose withdrawals it defers. So a refresh, new export rules
 //! and a new filter apply to those routes as to any other. But a configuration follows all input from before it. So it may not
-//! reveal or edit a route that was gone when it came into force. A page in which it might do so goes to the present at once.
+//! reveal or edit a route that was gone when it came into force. If it might do so, all changed pages go to the present in `one_step`.
 //!
 //! A range that has been sent nothing goes to the present. So no round begins until a first table is complete.
 
@@ -39,6 +39,8 @@ enum Next {
     Own(Extent, Scope),
     /// Only to the present rules and filter, which change no route before this position.
     Untouched(Position),
+    /// To no target, as the present rules may not be applied to their past.
+    PresentOnly(Extent),
     /// Not until all other ranges have reached the target.
     Waiting,
 }
@@ -47,7 +49,7 @@ impl Next {
     fn end(&self) -> Option<Position> {
         match self {
             Next::Ordinary(end) | Next::Untouched(end) => Some(*end),
-            Next::Own(extent, _) => Some(extent.end),
+            Next::Own(extent, _) | Next::PresentOnly(extent) => Some(extent.end),
             Next::Waiting => None,
         }
     }
@@ -203,7 +205,7 @@ impl Lane<'_> {
         let pages = Span::new(span.start, extent.end);
         let is_compared = scope == Scope::Whole || view.rules != self.now.rules;
         if is_compared && !self.can_compare(view) && self.predates_rules(view, pages) {
-            return unordered(extent_of(pages, past.scope));
+            return Next::PresentOnly(extent_of(pages, past.scope));
         }
         // New rules and filters wait for no round, as end markers and further filters wait for them.
         let waiting = |extent: Extent| match (past.scope, scope) {
@@ -302,7 +304,11 @@ impl Pull<'_> {
             Span::new(span.start, next.end().unwrap_or(span.start + 1)),
         );
         match next {
-            Next::Ordinary(end) => {
+            Next::PresentOnly(_) if self.send_changed_pages(lane, allowed)? => Some(within.end),
+            Next::PresentOnly(extent) if defers => {
+                self.step_with_deferral(lane, past, (span.start, extent), past.scope, allowed)
+            }
+            Next::Ordinary(end) | Next::PresentOnly(Extent { end, .. }) => {
                 self.step_to_present(lane, past, Span::new(span.start, end), allowed)
             }
             Next::Own(extent, scope) => {
@@ -377,7 +383,14 @@ impl Pull<'_> {
                 verdict = self.steps.encode(&step, allowed.work);
             }
             self.tally.is_cut_short |= verdict.is_none();
-            match verdict? {
+            let verdict = verdict?;
+            if step.name.predates_rules
+                && matches!(verdict, Verdict::Wait(_))
+                && self.send_changed_pages(lane, allowed)?
+            {
+                return Some(end);
+            }
+            match verdict {
                 Verdict::Cut(at) => end = at,
                 // A path that the target has may be replaced or proven by now, but it never will be as of the target.
                 Verdict::Wait(_) if scope.target().is_some_and(|it| it < lane.now.index) => {
@@ -391,7 +404,7 @@ impl Pull<'_> {
                 }
                 Verdict::Wait(_) => return Some(end),
                 encoded => {
-                    let is_sent = self.send(&encoded, step.filtering);
+                    let is_sent = self.send(&encoded, past.filtering.as_ref());
                     assert!(is_sent, "it was encoded for this peer's own filter");
                     break spans;
                 }
