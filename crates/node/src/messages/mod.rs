@@ -324,6 +324,8 @@ pub(crate) struct Offer {
     /// What the peer holds once it has read them. None if it cannot be served, and must be closed.
     pub(crate) adj_rib_out: Option<AdjRibOut>,
     pub(crate) invitation: Option<Invitation>,
+    /// The session waits for milestones, so its lag says nothing of export's speed.
+    pub(crate) is_for_slow_reader: bool,
 }
 
 /// After its offer the session is level with a stream, whose passes go to its standbys from here on.

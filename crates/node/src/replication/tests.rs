@@ -49,6 +49,7 @@ impl End {
         let (weak, start, end) = (chunk.downgrade(), 0, CHUNK_BYTES as u32);
         self.handle(ToReplication::Offer(Box::new(Offer {
             invitation: None,
+            is_for_slow_reader: false,
             slot: SLOT,
             epoch: self.view.slot(SLOT).epoch,
             session: SessionId(1),

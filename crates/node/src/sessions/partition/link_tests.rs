@@ -589,6 +589,7 @@ fn offer(pair: &mut Pair) {
     for session in sessions(&mut pair.a, 0) {
         session.handle_offer(Box::new(Offer {
             invitation: None,
+            is_for_slow_reader: false,
             slot: SlotId(0),
             epoch,
             session: session.replica.id,
