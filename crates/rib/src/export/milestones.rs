@@ -141,7 +141,9 @@ impl Pull<'_> {
     pub(super) fn step_to_milestone(&mut self, lane: &mut Lane<'_>) -> Progress {
         let ranges = lane.adj_rib_out.ranges.within(Span::ALL);
         let (range, view) = (ranges.min_by_key(|(_, view)| view.index)).expect("there is a range");
-        let oldest = self.pace.oldest.max(lane.source.whole_from());
+        // A configuration may not be applied to routes that were gone before it.
+        let oldest =
+            (self.pace.oldest.max(lane.source.whole_from())).max(lane.last_change.in_force_by);
         let Some(index) = self.steps.milestones.next_after(view.index, oldest) else {
             return match self.pace.following {
                 Following::Always => Progress::Waiting,

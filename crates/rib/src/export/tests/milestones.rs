@@ -85,7 +85,7 @@ fn twenty_readers_of_different_speeds_share_their_steps_and_keep_few_ranges() {
 #[test]
 fn the_low_watermark_waits_for_a_bounded_time_and_less_while_memory_is_short() {
     let mut crowd = Crowd::new(2, Following::Always);
-    let mut most_lag = |crowd: &mut Crowd| {
+    let most_lag = |crowd: &mut Crowd| {
         let lags = (0..40).map(|_| {
             crowd.churn(|_, turn| (turn % 2 == 0).into());
             crowd.lag()
