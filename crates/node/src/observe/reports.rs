@@ -271,6 +271,8 @@ pub struct SessionInfo {
     pub router_id: Option<Ipv4Addr>,
     /// The hold time agreed on.
     pub hold_time_s: Option<u16>,
+    /// The TCP-MD5 key that it signs with: "password", or such as "key 2 of clients".
+    pub key: Option<String>,
     /// The families agreed on.
     pub families: Vec<String>,
     /// Those that our OPEN had, and the peer's lacked.
@@ -299,6 +301,8 @@ pub struct SessionInfo {
     pub backlog_bytes: u64,
     /// The age of the oldest decision that has yet to be written for it, to about 0.1 s.
     pub lag_s: f64,
+    /// Its messages, announcements and withdrawals. A node of an earlier release tells none.
+    pub counters: Option<super::SessionCounters>,
     /// UPDATEs that RFC 7606 had to handle.
     pub faulty_updates: u64,
     /// In how many seconds its last stale route goes, unless it is announced again.

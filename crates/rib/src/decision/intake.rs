@@ -140,7 +140,7 @@ impl Intake<'_> {
         let mut attrs = (run.attrs).filter(|attrs| {
             !store.is_dead(*id, age) && !store.suspects.holds_route(source.address, attrs)
         });
-        table.dirty_queue.is_fed_a_flood = run.label.is_flood && table.rounds.is_flooded;
+        table.dirty_queue.is_fed_a_flood = table.rounds.takes(run.label.is_flood);
         let mut take_one = |route: Route<F>, table: &mut PathTable<F>, store: &mut Store| {
             let shard = F::shard(&route.key);
             let Some(held) = table.shards[shard.index()]

@@ -8,6 +8,7 @@ mod classes;
 mod dead_peers;
 mod dismissals;
 mod faults;
+mod keys;
 mod leaks;
 mod levers;
 mod operations;
@@ -79,6 +80,9 @@ impl Script {
         }
         if self.world.plan.has_classes {
             self.regroup()?;
+        }
+        if self.world.plan.changes_keys {
+            self.change_keys()?;
         }
         if self.world.plan.backbone && self.dice.percent(20) {
             self.outstay_restart_time()?;
@@ -267,6 +271,7 @@ impl Script {
             self.world.checks.sessions.at_risk.clear();
         }
         info!("converged");
+        self.world.compare_counters()?;
         let world = &mut self.world;
         let at_risk = world.links.ends_of_hidden_faults(world.now);
         world.checks.health.settled = Some(at_risk.map(|node| world.machines[node].id).collect());
@@ -281,6 +286,21 @@ impl Script {
 }
 
 impl World {
+    fn compare_counters(&mut self) -> Verdict {
+        for peer in &mut self.peers {
+            let (number, address) = (peer.number, peer.profile.end());
+            let mut sessions =
+                (self.machines.iter()).filter_map(|it| it.session(address, self.now));
+            let session = sessions.find(|it| it.state == "established");
+            if let Some(counters) = session.and_then(|it| it.counters) {
+                let named =
+                    |it: Violation| Violation::new(it.promise, format!("p{number}: {}", it.what));
+                peer.compare_counters(&counters).map_err(named)?;
+            }
+        }
+        Ok(())
+    }
+
     fn compare_tables_except(&self, unjudged: &[usize]) -> Verdict {
         let revision = &self.plan.revisions[revision_in_force(self)];
         let (prefixes, ledger) = (&self.plan.prefixes, &self.checks.ledger);
