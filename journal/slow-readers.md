@@ -26,7 +26,7 @@ So a milestone is known to one exporter only. Takeovers, joiners and the journal
 - **Strides.** A peer that is four milestones behind takes them in one stride, from and to a number that four divides. One that is behind the oldest goes to the last such number. So merging grows with the lag, and nobody leaves to get it.
 - **Who waits** at the last milestone: a peer for as long as its output has just waited for it, up to a second. If that was 400 ms for the second time, then for 20 s. Pacing does not wait for such a peer.
 - **The end.** Nobody waits once the table has stood still for 100 ms. After a calm half second, all merge to the present.
-- **Bounds.** The low watermark waits for 12 milestones at most, or for 4 once old values take half of what would stop floods. A follower has two or three ranges. The steps lie in the cache, within its budget.
+- **Bounds.** The low watermark waits for 12 milestones at most, or for 4 once old values take half of what would stop floods. A follower had at most seven ranges in a burst. The steps lie in the cache, within its budget.
 
 Passes of the prompt stream changed with it:
 

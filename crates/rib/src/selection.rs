@@ -293,14 +293,20 @@ impl<'a, P: Payload> Choice<'a, P> {
         self.ranking_for(location, true)
     }
 
-    /// The same. Unless it `is_whole`, it may end after the best path, and give that any id.
+    /// Whether locations can differ in their best path, or in their ranking if that `is_whole`.
+    #[inline]
+    pub(crate) fn varies(self, is_whole: bool) -> bool {
+        is_whole && !self.decision.is_single() || self.decision.0[HASH_LEN] & BESTS_DIFFER != 0
+    }
+
+    /// A location's ranking. Unless it `is_whole`, it may end after the best path, and give that any id.
     #[inline]
     pub(crate) fn ranking_for(
         self,
         location: LocationId,
         is_whole: bool,
     ) -> impl Iterator<Item = (u8, Path<'a>, P)> {
-        let needs_list = is_whole || self.decision.0[HASH_LEN] & BESTS_DIFFER != 0;
+        let needs_list = self.varies(is_whole);
         let paths = self
             .decision
             .ranking_in_place(needs_list.then_some(location));

@@ -1,7 +1,7 @@
 //! What slow readers cost under heavy churn, counted in encoded bytes, ranges and the low watermark's lag.
 
 use super::bench::{Bench, ONE_STEP, Peer, prefix, table};
-use crate::{Following, LogIndex, Pace, Pins, Pulled};
+use crate::{Following, LogIndex, Pace, Pins, Pulled, limits::LEAST_RANGES};
 
 const ROUTES: u32 = 400;
 
@@ -79,7 +79,11 @@ fn twenty_readers_of_different_speeds_share_their_steps_and_keep_few_ranges() {
     let [mut alone, mut crowd] = [Following::Never, Following::Always].map(|it| Crowd::new(20, it));
     let sharing = [alone.sharing_in_churn(), crowd.sharing_in_churn()];
     assert!(sharing[1] >= 2 * sharing[0].max(3), "{sharing:?}");
-    assert!(crowd.most_ranges <= 6, "{} ranges", crowd.most_ranges);
+    assert!(
+        crowd.most_ranges <= LEAST_RANGES,
+        "{} ranges",
+        crowd.most_ranges
+    );
 }
 
 #[test]
@@ -110,7 +114,7 @@ fn a_reader_waits_for_no_milestone_once_the_table_is_calm_and_skips_what_it_has_
         ..Pace::AT_ONCE
     };
     let peer = &mut peers[0];
-    bench.pull(peer, pace);
+    assert!((0..10).any(|_| bench.pull(peer, pace) == Pulled::UpToDate));
     bench.decide(table(0..1, 1000));
     assert_eq!(bench.pull(peer, pace), Pulled::Later);
     bench.exporter.raise_low_watermark(&bench.table);
