@@ -32,6 +32,6 @@ Passes of the prompt stream changed with it:
 
 - A full link or queue delays a pass for up to 100 ms before it ends the stream. A pass may have four times the changes and twice the bytes, and one that has begun may overdraw the step's work.
 - The next pass waits about four times as long as the last took to encode: at most 2 ms for each update group beyond four, and 25 ms in all. Slow readers are served between passes. A change after a quiet moment waits for nothing.
-- Churn may have a trip of 250 ms before it loses credit. That trip is passes, and no queue.
+- While passes are costly, churn's trips may take up to 150 ms longer before it loses credit. The study allowed all churn 250 ms, which would also lengthen the queue of an overloaded reference load.
 
 FIGURES
