@@ -5,7 +5,7 @@
 `carrier` had never finished. At fb308426 its cold start took 186 s, and input then waited over 50 s in a burst of 15 s. With a tenth of the prefixes it waited 40 s, so the table's size was not the cause.
 
 **It still misses every target, and no run at full size has a verdict.** Only the lab's fault, bug 830, is mended.
-With [a patch](../experiments/carrier-passes.patch), a smaller cluster takes the burst in sooner. **It is not in the product.** The figures and the roofline are with it, unless they say otherwise.
+With [a patch](../experiments/carrier-passes.patch), a smaller cluster takes the burst in sooner. The product has its last row, and [another form](slow-readers.md) of the others. The figures and the roofline are with it, unless they say otherwise.
 
 ## What a trace showed
 

@@ -68,7 +68,7 @@ A tester added these ([bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md)).
   Only replacements from during the session count: the table of hashes finds an older one for nearly every withdrawal, and none would ever overtake a first table.
   The search then found that a link of shared output may not take a later range to have the routes of an earlier index, as that range may have been first sent.
 - **A new filter or policy applies to deferred routes as to any other,** as a refresh does. A range that waits for its round takes the new ones in place, so end markers and further filters do not wait.
-- **A new policy may hide a route that was gone when it came into force, but neither reveal nor edit it.** The encoder compares both policies in the pages that changed between the view and that moment. A page that fails goes to the present, unordered.
+- **A new policy may hide a route that was gone when it came into force, but neither reveal nor edit it.** The encoder compares both policies in the pages that changed between the view and that moment. If a page fails, all changed pages go to the present in one step, whose announcements come first.
 
 [The first attempt](../experiments/new-rules-for-past-routes.patch) lacked the last rule. It had no gap under any export policy, in 300 seeds and in one run of `POLICY=1 routes_keep_moving.py`.
 But a change must follow all input that was acknowledged before it. An operator who withdraws a route and then lifts its filter would have had a slow client sent that route. We found that by reading, as no test had looked.
@@ -92,7 +92,7 @@ While the rule is on, a change in a page with withdrawals does not overtake the 
 
 ## What it does not order
 
-- **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes: [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
+- **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes, and its changed pages are too long for one step: [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
 - **A replacement that the peer was not due when it arrived,** as it had no session or no such membership yet.
 - **A peer whose old values were shed,** or that is served by a node which skipped part of the log.
 - **A page that cannot go to the target,** as it has a quarantined path ([bug 1916](bugs/bug-1916-quarantined-path-at-the-target.md)), or an unproven change of targets under a new filter. A node that has just started also takes any older view to predate its rules.
