@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use super::{failures, streams::stats};
 use crate::{
     check::{Verdict, require},
-    plan::{ASN, Plan, Profile, prefix},
+    plan::{Plan, Profile, prefix},
     script::Script,
     time::millis,
 };
@@ -74,9 +74,7 @@ fn slow_readers_go_on_through_a_death_a_return_and_a_change_of_policy() {
         script.churn_beside_slow_readers(2000)?;
         script.start(owner);
         script.churn_beside_slow_readers(2000)?;
-        script.change_at((owner + 1) % 3, |revision| {
-            revision.mark = Some(ASN << 16 | 1)
-        })?;
+        script.change_at((owner + 1) % 3, |revision| revision.mark = Some(100))?;
         script.churn_beside_slow_readers(1000)
     };
     assert_eq!(failures(0, 3, crowd, story).next(), None);
