@@ -34,4 +34,3 @@ Passes of the prompt stream changed with it:
 - The next pass waits about four times as long as the last took to encode: at most 2 ms for each update group beyond four, and 25 ms in all. Slow readers are served between passes. A change after a quiet moment waits for nothing.
 - While passes are costly, churn's trips may take up to 150 ms longer before it loses credit. The study allowed all churn 250 ms, which would also lengthen the queue of an overloaded reference load.
 
-FIGURES
