@@ -50,6 +50,7 @@ Each is one run on 32 borrowed vCPUs, without LTO, and with a debt of 20 s. Thos
 | `kestrel`, input of `withdraw`; `announce` | no overflow | 0.9; 1.2 s. The old program took 2.1 s for each. The whole phases took 10.0 and 7.3 s. |
 
 On four busy cores, `flood_outruns_export.py` was acknowledged after 28 s, and the rest took 9 s.
+With a debt of 15 s, and both at once on those cores, `STALLED=30 TERMS=1000` took 89 and 26 s, and `JOINING=40 TERMS=220` 37 and 13 s. The old rules had 120 and 14, and 70 and 1.5.
 
 **So no must is shown to be met.** A cluster that needs more than the debt for one table cannot hold it, and then decides and sends routes several times, which makes export slower still.
 

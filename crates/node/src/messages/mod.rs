@@ -319,6 +319,8 @@ pub(crate) struct Want {
     pub(crate) adj_rib_out: AdjRibOut,
     /// Counts the session's wants.
     pub(crate) number: u64,
+    /// For how long its output has lately waited for the peer's window or link.
+    pub(crate) backed_up_for: std::time::Duration,
 }
 
 pub(crate) struct Offer {
@@ -331,6 +333,8 @@ pub(crate) struct Offer {
     /// What the peer holds once it has read them. None if it cannot be served, and must be closed.
     pub(crate) adj_rib_out: Option<AdjRibOut>,
     pub(crate) invitation: Option<Invitation>,
+    /// The session waits for milestones, so its lag says nothing of export's speed.
+    pub(crate) is_for_slow_reader: bool,
 }
 
 /// After its offer the session is level with a stream, whose passes go to its standbys from here on.

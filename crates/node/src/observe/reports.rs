@@ -271,6 +271,8 @@ pub struct SessionInfo {
     pub router_id: Option<Ipv4Addr>,
     /// The hold time agreed on.
     pub hold_time_s: Option<u16>,
+    /// The TCP-MD5 key that it signs with: "password", or such as "key 2 of clients".
+    pub key: Option<String>,
     /// The families agreed on.
     pub families: Vec<String>,
     /// Those that our OPEN had, and the peer's lacked.
@@ -345,6 +347,17 @@ impl RawRoute {
             attrs: attrs.to_vec(),
         })
     }
+}
+
+/// One path of one peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathName {
+    /// The peer that sent it.
+    pub from: IpAddr,
+    /// Where it leads.
+    pub key: Key,
+    /// Which of that peer's it is.
+    pub which: rib::WhichPath,
 }
 
 /// How a path did in the decision process.

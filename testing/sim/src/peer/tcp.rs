@@ -35,10 +35,13 @@ pub(crate) struct Tcp {
     remote_isn: u32,
     segment_size: usize,
     flight_segments: usize,
-    signs: bool,
+    /// It can change on a live connection, as on Linux.
+    pub(super) key: Option<usize>,
 
     written: Vec<u8>,
     acked: usize,
+    /// Each value that that has had, and since when.
+    acks: Vec<(usize, Time)>,
     next: usize,
     window: usize,
     window_scale: u8,
@@ -66,9 +69,10 @@ impl Tcp {
             remote_isn: 0,
             segment_size: peer.segment_size,
             flight_segments: peer.flight_segments,
-            signs: peer.extras.signs,
+            key: peer.extras.key(),
             written: Vec::new(),
             acked: 0,
+            acks: Vec::new(),
             next: 0,
             window: 0,
             window_scale: 0,
@@ -133,6 +137,11 @@ impl Tcp {
 
     pub(crate) fn has_delivered(&self, offset: usize) -> bool {
         self.acked >= offset
+    }
+
+    pub(super) fn acked_at(&self, offset: usize) -> Option<Time> {
+        let first = self.acks.partition_point(|it| it.0 < offset);
+        Some(self.acks.get(first)?.1)
     }
 
     pub(super) fn backlog(&self) -> usize {
@@ -201,6 +210,7 @@ impl Tcp {
         let was_shut = self.window == 0;
         self.window = usize::from(packet.window) << self.window_scale;
         if ack > self.acked || was_shut && self.window > 0 {
+            self.acks.push((ack, now));
             (self.acked, self.next) = (ack, if was_shut { ack } else { self.next.max(ack) });
             (self.duplicate_acks, self.timeout) = (0, FIRST_TIMEOUT);
             self.resend_at = (!self.all_acked()).then_some(now + self.timeout);
@@ -307,7 +317,7 @@ impl Tcp {
         let mut packet = Packet::new(self.local, self.remote, number(self.next, self.local_isn));
         packet.ack = Some(number(self.received.len(), self.remote_isn));
         packet.window = self.room() as u16;
-        packet.signed = self.signs;
+        packet.key = self.key;
         if let Some((&start, _)) = self.ahead.first_key_value() {
             let reach = |end: usize, (&at, bytes): (&usize, &Bytes)| match at <= end {
                 true => end.max(at + bytes.len()),
@@ -334,7 +344,7 @@ fn number(offset: usize, isn: u32) -> u32 {
 /// The answer to a packet for which there is no connection.
 pub(super) fn refuse(packet: &Packet) -> Option<Packet> {
     let mut reset = Packet::new(packet.to, packet.from, packet.ack.unwrap_or(0));
-    (reset.rst, reset.signed) = (true, packet.signed);
+    (reset.rst, reset.key) = (true, packet.key);
     reset.ack = packet.ack.is_none().then(|| packet.seq.wrapping_add(1));
     (!packet.rst).then_some(reset)
 }
