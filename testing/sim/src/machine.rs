@@ -168,6 +168,8 @@ pub(crate) struct Machine {
     pub(crate) clock: Instant,
     /// Its clock runs fast by this many parts in ten thousand.
     drift: u32,
+    /// By how much it has leapt ahead in all.
+    pub(crate) leaps: Duration,
     /// Its processes are told the time of day, and so date their input.
     pub(crate) has_wall_clock: bool,
 }
@@ -191,6 +193,7 @@ impl Machine {
             // Only differences between instants can be seen, so the real time changes nothing.
             clock: Instant::now() + millis(3_600_000 + dice.within(0..1_000_000) as u64),
             drift: dice.within(0..10) as u32,
+            leaps: Duration::ZERO,
             has_wall_clock: false,
         }
     }

@@ -215,13 +215,21 @@ async fn show_peer(api: &Connection, address: IpAddr, must_count: bool) -> anyho
     Ok(())
 }
 
+/// Thousands of peers take longer to turn into a [`Value`] than to fetch.
+#[derive(serde::Serialize)]
+struct SummaryWithPeers<'a> {
+    peers: &'a [model::Peer],
+    summary: Value,
+}
+
 /// These are two answers, and the whole is incomplete if either is.
-fn summary_with_peers(mut summary: Value, peers: &Peers) -> Value {
+fn summary_with_peers(mut summary: Value, peers: &Peers) -> SummaryWithPeers<'_> {
     if let Some(silent) = summary["silent_nodes"].as_array_mut() {
         let more = peers.silent_nodes.iter().map(|it| json!(it));
         silent.extend(Vec::from_iter(more.filter(|it| !silent.contains(it))));
     }
-    json!({ "summary": summary, "peers": peers.peers })
+    let peers = &peers.peers;
+    SummaryWithPeers { peers, summary }
 }
 
 async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
@@ -313,7 +321,7 @@ mod tests {
         let peers = json!({"total": 0, "silent_nodes": ["n1", "n2"], "peers": []});
         let peers = serde_json::from_value(peers).unwrap();
         let both = summary_with_peers(json!({"silent_nodes": ["n1"]}), &peers);
-        assert_eq!(both["summary"]["silent_nodes"], json!(["n1", "n2"]));
+        assert_eq!(both.summary["silent_nodes"], json!(["n1", "n2"]));
     }
 
     #[test]

@@ -12,6 +12,12 @@ use crate::{ledger::Version, time::Time, vpn, world::World};
 pub(crate) const FIRST_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 pub(crate) fn all_are_right(world: &World) -> Verdict {
+    let leaps = world
+        .machines
+        .iter()
+        .map(|it| it.leaps)
+        .max()
+        .unwrap_or_default();
     let processes = world.machines.iter().flat_map(|it| &it.process);
     for worker in processes.flat_map(|it| &it.workers) {
         for peer in &world.peers {
@@ -32,9 +38,9 @@ pub(crate) fn all_are_right(world: &World) -> Verdict {
                 };
                 let since_s = worker.announcement_times(&[PathName { from, key, which }])[0];
                 let unix_s = |time: Time| Some((FIRST_UNIX_TIME + time).as_secs() as u32);
-                // A node's clock runs fast by up to one part in a thousand.
-                let due =
-                    unix_s(world.checks.ledger[version].written)..=unix_s(acked + acked / 1000);
+                // A node's clock runs fast by up to one part in a thousand, and may have leapt.
+                let due = unix_s(world.checks.ledger[version].written)
+                    ..=unix_s(acked + acked / 1000 + leaps);
                 let number = peer.number;
                 require!(
                     due.contains(&since_s),

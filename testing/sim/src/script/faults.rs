@@ -151,6 +151,7 @@ impl Script {
         let step = self.dice.duration(millis(100)..seconds(100));
         info!("* the clock of n{node} leaps by {step:?}");
         self.world.machines[node].clock += step;
+        self.world.machines[node].leaps += step;
         self.world.checks.health.last_trouble = self.world.now;
         self.wait(seconds(1)..seconds(2))
     }
