@@ -62,6 +62,30 @@ Sixty clients behind 200 Mbit/s, unless a row says otherwise (`crates/tcp/tests/
 
 So an unknown rate costs time behind a shallow queue in a switch: more is lost, and far clients get half as much.
 
+## On real processes
+
+`narrow`'s `join-in-churn` had these p99 in ms, on four cores of a busy machine. No run took a node out.
+
+| the old program | the true rate | no rate | 50 times the rate |
+| --- | --- | --- | --- |
+| 271, 298, 365 | 91, 158, 252 | 427 | 676, on starved processors |
+
+At a tenth of the true rate a join took 41 s instead of 4, which is past P3's 30 s.
+
+**The full sizes miss their targets.** These are bursts of 4 s on 32 vCPUs, of which the host took 2 to 4 on average. They ran an earlier form of this design, with counters, and without the two smaller changes or the lasting delay. The old program did not take turns.
+
+| signed | p99, ms | with other limits lifted too | where late output waited |
+| --- | --- | --- | --- |
+| `kestrel-sites --nodes 6` | 666, 796 | 554 | the sender threads, 29 to 71% of the time |
+| `kestrel`, 400,000 prefixes | 2,726, 1,981 | 772 | at the sources, for input credit |
+| `kestrel-stalls`, all nodes | 472 | 313 | the standbys |
+| the same, one node; the other nodes' clients | 220; 168 | 177; 156 | offers, after streams had ended |
+
+Lifting only the two bounds gained nothing in the sites' burst (1,048 ms). So the next gains are in sending, input credit and streams.
+
+**Why first bursts were slower is not proved.** Here the first had 666 ms against 796 in three sites, and 2,726 against 1,981 on 16 nodes. The lead is that a signed join cut connections' windows for delay 4,000 times,
+after which a window grows slowly and is paced. Bearing 64 ms should end that, but was not measured at full size.
+
 ## What failed
 
 - **The unproven allowance at a fixed pace.** Letting the backlog leak at 64 Mbit/s, as far peers need, queued 657 ms at 30 Mbit/s. Switching that off at a threshold of delay made far clients oscillate, with queues of 234 ms. It now shrinks smoothly with the delay.
