@@ -83,8 +83,10 @@ At a tenth of the true rate a join took 41 s instead of 4, which is past P3's 30
 
 Lifting only the two bounds gained nothing in the sites' burst (1,048 ms). So the next gains are in sending, input credit and streams.
 
-**Why first bursts were slower is not proved.** Here the first had 666 ms against 796 in three sites, and 2,726 against 1,981 on 16 nodes. The lead is that a signed join cut connections' windows for delay 4,000 times,
-after which a window grows slowly and is paced. Bearing 64 ms should end that, but was not measured at full size.
+The final form was run once, with three cores stolen: `kestrel-sites --signed --nodes 6` with 500,000 prefixes had 1,692 and 966 ms, and 909 around the loss of a site.
+Its `kestrel-stalls` ran past a time limit of 55 s, and left no figures. The old program then took 54 s, and had 1,125 ms with all nodes stalling, and 345 with one (293 on the others). The end of the first run may have overlapped it.
+
+**Why first bursts are slower is not known.** A signed join had cut connections' windows for delay 4,000 times, after which a window grows slowly. But the final form bears 64 ms, and its first burst was still the worse.
 
 ## What failed
 
