@@ -5,11 +5,13 @@
 
 use std::{
     io, mem,
+    os::fd::AsRawFd,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
 use mio::{Events, Poll, Registry, Token, Waker};
+use socket2::Socket;
 
 use crate::sys;
 
@@ -122,7 +124,26 @@ impl<T> Reactor<T> {
         deadline: impl Into<Option<Instant>>,
         inbox: &mut Vec<T>,
     ) -> io::Result<()> {
-        let mut timeout = (deadline.into()).map(|at| at.saturating_duration_since(Instant::now()));
+        self.sleep(deadline.into(), None, inbox)
+    }
+
+    /// Like [`Self::wait`], but a socket that is not registered may end the sleep too.
+    pub(crate) fn wait_with(
+        &mut self,
+        socket: Option<&Socket>,
+        deadline: Instant,
+        inbox: &mut Vec<T>,
+    ) -> io::Result<()> {
+        self.sleep(Some(deadline), socket, inbox)
+    }
+
+    fn sleep(
+        &mut self,
+        deadline: Option<Instant>,
+        socket: Option<&Socket>,
+        inbox: &mut Vec<T>,
+    ) -> io::Result<()> {
+        let mut timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
         if timeout != Some(Duration::ZERO) {
             let mut letters = self.shared.letters();
             letters.reader_asleep = letters.queue.is_empty();
@@ -132,12 +153,12 @@ impl<T> Reactor<T> {
         }
         self.events.clear();
         let mut polled = match timeout {
-            Some(timeout) => self.poll_for(timeout),
+            Some(timeout) => self.poll_for(timeout, socket),
             None => self.poll.poll(&mut self.events, None),
         };
         // Waking from a pause interrupts the wait. Input must still be seen before timers run.
         while matches!(&polled, Err(error) if error.kind() == io::ErrorKind::Interrupted) {
-            polled = self.poll_for(Duration::ZERO);
+            polled = self.poll_for(Duration::ZERO, None);
         }
         let mut letters = self.shared.letters();
         (letters.reader_asleep, letters.bytes) = (false, 0);
@@ -145,13 +166,19 @@ impl<T> Reactor<T> {
         polled
     }
 
-    fn poll_for(&mut self, timeout: Duration) -> io::Result<()> {
-        if timeout.is_zero() || timeout >= SHORT_WAIT {
-            self.poll.poll(&mut self.events, Some(timeout))
-        } else if sys::wait_readable(&self.poll, timeout)? {
-            self.poll.poll(&mut self.events, Some(Duration::ZERO))
-        } else {
-            Ok(())
+    fn poll_for(&mut self, timeout: Duration, socket: Option<&Socket>) -> io::Result<()> {
+        let has_events = match socket {
+            Some(socket) => {
+                sys::wait_for_any([self.poll.as_raw_fd(), socket.as_raw_fd()], timeout)?[0]
+            }
+            None if timeout.is_zero() || timeout >= SHORT_WAIT => {
+                return self.poll.poll(&mut self.events, Some(timeout));
+            }
+            None => sys::wait_readable(&self.poll, timeout)?,
+        };
+        match has_events {
+            true => self.poll.poll(&mut self.events, Some(Duration::ZERO)),
+            false => Ok(()),
         }
     }
 

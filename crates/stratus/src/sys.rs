@@ -5,7 +5,7 @@ use std::{
     io::{self, IoSlice},
     mem,
     net::IpAddr,
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, RawFd},
     ptr,
     time::Duration,
 };
@@ -19,17 +19,26 @@ fn check(result: libc::c_int) -> io::Result<usize> {
 
 /// Waits until `fd` is readable, or for `timeout`, which is not rounded to milliseconds.
 pub(crate) fn wait_readable(fd: &impl AsRawFd, timeout: Duration) -> io::Result<bool> {
-    let mut entry = libc::pollfd {
-        fd: fd.as_raw_fd(),
+    Ok(wait_for_any([fd.as_raw_fd()], timeout)?[0])
+}
+
+/// Likewise for any of several, and tells which are readable.
+pub(crate) fn wait_for_any<const N: usize>(
+    fds: [RawFd; N],
+    timeout: Duration,
+) -> io::Result<[bool; N]> {
+    let mut entries = fds.map(|fd| libc::pollfd {
+        fd,
         events: libc::POLLIN,
         revents: 0,
-    };
+    });
     let timeout = libc::timespec {
         tv_sec: timeout.as_secs() as _,
         tv_nsec: timeout.subsec_nanos() as _,
     };
-    // SAFETY: both pointers are to locals that outlive the call, and there is one entry.
-    check(unsafe { libc::ppoll(&mut entry, 1, &timeout, ptr::null()) }).map(|ready| ready > 0)
+    // SAFETY: both pointers are to locals that outlive the call, and there are `N` entries.
+    check(unsafe { libc::ppoll(entries.as_mut_ptr(), N as _, &timeout, ptr::null()) })?;
+    Ok(entries.map(|it| it.revents != 0))
 }
 
 /// Sets the calling thread's niceness. On Linux that is a property of the thread.

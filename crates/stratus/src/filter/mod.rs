@@ -18,7 +18,7 @@ use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId, hashed_slot};
 use ipnet::IpNet;
 use libc::{
     BPF_A, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH, BPF_MUL,
-    BPF_RET, BPF_RSH, BPF_XOR,
+    BPF_RET, BPF_RSH, BPF_SUB, BPF_XOR,
 };
 use node::{FilterSpec, Flow, TagKey, Trust};
 use wire::Mac;
@@ -32,7 +32,7 @@ const MOST_NODES: usize = 24;
 /// So many of each family's widest ranges are compared one by one.
 const WIDE_RANGES: usize = 16;
 /// What the Bloom filters may take together, at two and a half instructions a word.
-const BLOOM_WORDS: usize = 1004;
+const BLOOM_WORDS: usize = 993;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
@@ -52,10 +52,12 @@ const SLOT_BIT: u32 = 8;
 const ACK_NUMBER: u32 = 9;
 const TAG_HASHES: [u32; 2] = [10, 11];
 const IS_HANDED_ON: u32 = 12;
+const IS_MORE_THAN_ACK: u32 = 13;
 
 const NEXT_HEADER_AT: u32 = 6;
 const FRAGMENT_AT: u32 = 6;
 
+const FIN: u32 = 0x01;
 const SYN: u32 = 0x02;
 const RST: u32 = 0x04;
 const ACK: u32 = 0x10;
@@ -378,6 +380,7 @@ impl Rules {
                 store(FLAGS),
             ]
             .concat(),
+            note_more_than_ack(ranges.is_ipv4),
             mark(IN_WIDE_RANGE, &ranges.wide),
             mark(IS_NOISY, &noisy),
             [bloom::hash_code(seed, masked), store(ADDRESS_HASH)].concat(),
@@ -462,15 +465,21 @@ impl Rules {
             Queue::Loud.pick(),
         ];
         let toggle = [recall(IS_HANDED_ON), alu(BPF_XOR, 1), store(IS_HANDED_ON)].concat();
+        let forward = [
+            recall(IS_MORE_THAN_ACK),
+            if_is(0, Queue::ForwardedAcks.pick()),
+            Queue::Forwarder.pick(),
+        ]
+        .concat();
         let if_handed_on = match exceptions.is_empty() {
-            true => if_slot_is_in(&self.handed_on, Queue::Forwarder.pick()),
+            true => if_slot_is_in(&self.handed_on, forward),
             false => [
                 [constant(1), store(IS_HANDED_ON)].concat(),
                 if_slot_is_in(&self.handed_on, toggle.clone()),
                 recall(FLOW_HASH),
                 bloom::unless_member(&exceptions, share(&exceptions), toggle),
                 recall(IS_HANDED_ON),
-                unless_is(0, Queue::Forwarder.pick()),
+                unless_is(0, forward),
             ]
             .concat(),
         };
@@ -500,6 +509,24 @@ impl Rules {
         ]
         .concat()
     }
+}
+
+/// Given the place of the TCP header in X, leaves zero in its cell only for a segment without data, SYN, FIN or RST.
+fn note_more_than_ack(is_ipv4: bool) -> Code {
+    let (offset_and_flags_at, offset_mask) = (12, 0xf000);
+    let tcp_bytes = match is_ipv4 {
+        true => [load(BPF_H, 2), alu_x(BPF_SUB)].concat(),
+        false => load(BPF_H, 4),
+    };
+    [
+        // The data offset counts words, and begins at bit 12.
+        [tcp_bytes, alu(BPF_LSH, 10), store(IS_MORE_THAN_ACK)].concat(),
+        op(BPF_LD | BPF_H | BPF_IND, offset_and_flags_at),
+        alu(BPF_AND, offset_mask | FIN | SYN | RST),
+        alu_cell(BPF_XOR, IS_MORE_THAN_ACK),
+        store(IS_MORE_THAN_ACK),
+    ]
+    .concat()
 }
 
 fn if_slot_is_in(slots: &[SlotId], body: Code) -> Code {

@@ -9,7 +9,10 @@ use super::code::{Code, op};
 pub(crate) enum Queue {
     /// Nobody reads it. The kernel also picks the first for a frame that is too short.
     Dropped,
-    /// Segments of trusted connections whose slots other nodes serve.
+    /// Bare ACKs of trusted connections whose slots other nodes serve. They are read before `Forwarder`,
+    /// so data that an ACK overtakes is read in the same round.
+    ForwardedAcks,
+    /// All other segments of those connections.
     Forwarder,
     /// ARP replies and neighbour advertisements of a gateway, by which we know that the link works.
     GatewayAnswers,
@@ -55,8 +58,9 @@ pub(crate) enum Queue {
 
 impl Queue {
     /// In the order of their numbers, which is also the order in which they are read.
-    pub(crate) const ALL: [Queue; 22] = [
+    pub(crate) const ALL: [Queue; 23] = [
         Queue::Dropped,
+        Queue::ForwardedAcks,
         Queue::Forwarder,
         Queue::GatewayAnswers,
         Queue::GatewayQuestions,

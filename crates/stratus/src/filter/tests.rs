@@ -104,7 +104,12 @@ fn packet(from: IpAddr, protocol: u8, body: &[u8]) -> Vec<u8> {
 }
 
 fn segment(from: IpAddr, port: u16, flags: u32) -> Vec<u8> {
-    let header = [&port.to_be_bytes()[..], &[0, 179], &[0; 9], &[flags as u8]];
+    let header = [
+        &port.to_be_bytes()[..],
+        &[0, 179],
+        &[0; 8],
+        &[5 << 4, flags as u8],
+    ];
     packet(from, TCP, &header.concat())
 }
 
@@ -442,6 +447,33 @@ fn any_number_of_peers_gets_through_and_few_others_do() {
             let_in.max(trusted) <= most_let_in,
             "{peers}: {let_in}, {trusted}"
         );
+    }
+}
+
+#[test]
+fn only_bare_acks_are_kept_from_waking_the_forwarder() {
+    if run_in_namespace("only_bare_acks") {
+        return;
+    }
+    let mut rules = rules(2);
+    rules.handed_on = Vec::from_iter((0..SLOTS as u16).map(SlotId));
+    let mut bench = Bench::new(&rules);
+    // What the bench appends stands for options, data or Ethernet's padding, as the lengths have it.
+    for (peer, length_at, counted_bytes) in [(scattered(0), 4, 20), (scattered(1), 6, 0)] {
+        for (header_bytes, data_bytes, flags, queue) in [
+            (20, 0, ACK, Queue::ForwardedAcks),
+            (52, 0, ACK, Queue::ForwardedAcks),
+            (20, 1, ACK, Queue::Forwarder),
+            (20, 32, ACK, Queue::Forwarder),
+            (20, 0, ACK | FIN, Queue::Forwarder),
+            (20, 0, ACK | RST, Queue::Forwarder),
+        ] {
+            let mut frame = segment(peer, 5000, flags);
+            frame[length_at + 1] = counted_bytes + header_bytes + data_bytes;
+            let offset_at = frame.len() - 2;
+            frame[offset_at] = (header_bytes / 4) << 4;
+            assert_eq!(bench.sort(&frame), queue, "{frame:02x?}");
+        }
     }
 }
 

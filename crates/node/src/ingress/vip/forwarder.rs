@@ -229,7 +229,7 @@ impl Forwarder {
     pub fn poll_due(&mut self, now: Instant) -> Option<Frame> {
         (self.urgent.drain(..)).for_each(|owner| self.bundler.close(owner));
         let is_over = self.period_end.is_some_and(|end| end <= now);
-        if !is_over && (self.heard[0] | self.heard[1]).count_ones() >= MANY_PEERS {
+        if !is_over && self.is_gathering() {
             return self.bundler.poll_closed();
         }
         let frame = self.poll_frame();
@@ -238,6 +238,11 @@ impl Forwarder {
             self.heard = [0, self.heard[0]];
         }
         frame
+    }
+
+    /// Whether bare ACKs wait until [`Self::deadline`], so that a runtime need not read them sooner.
+    pub fn is_gathering(&self) -> bool {
+        (self.heard[0] | self.heard[1]).count_ones() >= MANY_PEERS
     }
 
     /// When [`Self::poll_due`] must next be called.
