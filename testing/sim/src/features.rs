@@ -10,6 +10,9 @@ const SALT: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Only seeds from here on draw the features in which minutes pass or a memory budget fills up.
 pub const LONG_SEEDS: u64 = 10_000_000_000;
 
+/// Only seeds from here on change keys, as that takes one more round and signatures are slow to simulate.
+const KEY_SEEDS: u64 = 9_000_000_000;
+
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Feature {
@@ -45,6 +48,8 @@ pub enum Feature {
     Budget,
     /// Clients are placed by their many update groups, and are added, regrouped and removed beside faults.
     Classes,
+    /// Peers change their TCP-MD5 keys on live connections, in the middle of a fault.
+    Keys,
 }
 
 impl Feature {
@@ -52,6 +57,7 @@ impl Feature {
     pub fn first_seed(self) -> u64 {
         match self {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
+            Self::Keys => KEY_SEEDS,
             _ => 0,
         }
     }
@@ -66,7 +72,7 @@ impl Feature {
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages => 60,
-            Self::Budget => 15,
+            Self::Budget | Self::Keys => 15,
             Self::Classes => 25,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
