@@ -172,12 +172,16 @@ impl Owner {
         local: SocketAddr,
         remote: SocketAddr,
     ) -> Option<&mut Session> {
+        let at = self.position(local, remote)?;
+        Some(&mut self.sessions[at])
+    }
+
+    pub(super) fn position(&self, local: SocketAddr, remote: SocketAddr) -> Option<usize> {
         let is_it = |it: &Session| {
             let tcp = &it.transport.tcp;
             (tcp.local(), tcp.remote()) == (local, remote) && it.fsm.takes_segments()
         };
-        let at = self.sessions.find(remote.ip(), is_it)?;
-        Some(&mut self.sessions[at])
+        self.sessions.find(remote.ip(), is_it)
     }
 
     /// Fails if the packet is forged, damaged or from a stranger.
@@ -382,7 +386,7 @@ impl Owner {
                     .extend(want.map(|want| ToExporting::Want(Box::new(want))));
                 !has_news && session.is_at_rest()
             },
-            |session| session.put_off_tick(crowded_at?).map(Some),
+            |session| session.put_off_tick(crowded_at?),
         );
         are_at_rest
             && !has_news
