@@ -61,8 +61,8 @@ impl Slots {
                 continue;
             }
             debug_assert!(session.is_at_rest());
-            let wakes_at = crowded_at.and_then(|now| session.put_off_tick(now));
-            if owner.sessions.rest(position, wakes_at) && !ready_slots.contains(slot.0.into()) {
+            let until = crowded_at.and_then(|now| session.put_off_tick(now).map(Some));
+            if owner.sessions.rest(position, until) && !ready_slots.contains(slot.0.into()) {
                 self.owned.rest(slot);
             }
         }

@@ -386,7 +386,7 @@ impl Owner {
                     .extend(want.map(|want| ToExporting::Want(Box::new(want))));
                 !has_news && session.is_at_rest()
             },
-            |session| session.put_off_tick(crowded_at?),
+            |session| session.put_off_tick(crowded_at?).map(Some),
         );
         are_at_rest
             && !has_news

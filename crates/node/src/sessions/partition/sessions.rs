@@ -168,10 +168,10 @@ impl<S> Sessions<S> {
         is_resting
     }
 
-    /// Ends the readiness of one, which also sleeps if it has a time to wake. Returns whether all are now at rest.
-    pub(super) fn rest(&mut self, at: usize, wakes_at: Option<Instant>) -> bool {
+    /// Ends the readiness of one, which also sleeps if `until` says for how long at most. Returns whether all are now at rest.
+    pub(super) fn rest(&mut self, at: usize, until: Option<Option<Instant>>) -> bool {
         self.ready.remove(at);
-        if wakes_at.is_some() {
+        if let Some(wakes_at) = until {
             self.awake.remove(at);
             self.wakes_at[at] = earliest(self.wakes_at[at], wakes_at);
             self.first_wakes_at = earliest(self.first_wakes_at, wakes_at);
@@ -275,14 +275,14 @@ impl<S> Sessions<S> {
     pub(super) fn visit(
         &mut self,
         mut is_at_rest: impl FnMut(&mut S) -> bool,
-        mut until: impl FnMut(&mut S) -> Option<Instant>,
+        mut until: impl FnMut(&mut S) -> Option<Option<Instant>>,
     ) -> bool {
         let mut next = 0;
         while let Some(at) = self.ready.next(next) {
             next = at + 1;
             if is_at_rest(&mut self.list[at]) {
-                let wakes_at = until(&mut self.list[at]);
-                self.rest(at, wakes_at);
+                let until = until(&mut self.list[at]);
+                self.rest(at, until);
             }
         }
         self.ready.next(0).is_none()
