@@ -91,5 +91,5 @@ With small batches each hop between threads is a wake-up, and four nodes spend 1
 Each group has a *sender* thread, or a lone group two, which cuts, signs and sends its signed passes (`stratus/packets/senders.rs`). Its queue counts as the card's, and a bare ACK passes it unless that peer has data there.
 The busier the senders are, the longer the advertisement interval (`node/exporting/interval.rs`).
 
-One more thread forwards the packets that are for other nodes, and gathers many peers' bare ACKs for 2 ms. The API has its own ([`run.rs`](../crates/stratus/src/run.rs) lists them all).
+One more thread forwards the packets that are for other nodes, and gathers many peers' bare ACKs for 2 ms, [without waking for them](cost-of-sending.md). The API has its own ([`run.rs`](../crates/stratus/src/run.rs) lists them all).
 The simulator drives the same stages from a seed, which also draws each node's threads and the delays between them.
