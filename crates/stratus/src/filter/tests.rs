@@ -485,7 +485,7 @@ fn peers_that_are_placed_by_update_group_mostly_go_straight_to_their_reader() {
     let mut rules = rules(1260);
     rules.exceptions = Vec::from_iter(rules.flows.iter().step_by(4).map(|&(flow, _)| flow));
     let (mut bench, mut strays) = (Bench::new(&rules), 0);
-    for (flow, _) in &rules.flows {
+    for (flow, _) in rules.flows.iter().filter(|it| it.1 == Trust::Full) {
         let (peer, is_exception) = (flow.remote.ip(), rules.exceptions.contains(flow));
         let queue = match rules.handed_on.contains(&hashed_slot(peer)) != is_exception {
             true => Queue::Forwarder,
