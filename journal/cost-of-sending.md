@@ -1,7 +1,7 @@
 # What a pass costs to send
 
 **The problem.** A burst keeps 16 to 21 cores busy, and the carrier's study put sending, ACKs and the lab's peers at 5 s a GB, against 0.5 for `limit`.
-We looked for the stage that wastes that time. **There is none.** The cost is for each frame, and is spread over a dozen stages. Three changes take about 5% off a burst, and no target is met by them.
+We looked for the stage that wastes that time. **There is none.** The cost is for each frame, and is spread over a dozen stages. Three changes take about 4% off an unsigned burst, which meets no target.
 
 ## The roofline
 
@@ -47,6 +47,25 @@ A thread that has no time to spare gains nothing, as the ACK and the next pass t
 
 **A wrong guess** was that the pass's way from a chunk to a frame hides copies or journal records. Cutting, queueing and the header take 7% together.
 A second was that saved time shows as idle time. A worker with time to spare takes more and smaller turns, as [before](burst-cost.md#what-is-left).
+
+## All three together
+
+69bf3b47 and 03c45ccc took three turns each, built with LTO, on 32 vCPUs. This is `kestrel` with 200,000 prefixes, bursts of 4 s and seed 2081.
+The vCPUs waited for their host for 16, 2 and 57 s in the old program's turns, and for 3, 1 and 41 s in the new one's. **So only the second turns compare in delay.**
+
+| | | before | after |
+| --- | --- | --- | --- |
+| 16 nodes | burst, the nodes' processor seconds | 80.5, 80.0, 80.7 | 77.4, 76.7, 71.1 |
+| | p50, ms | 19.4, 16.8, 18.2 | 16.2, 15.7, 27.6 |
+| | p99, ms | 33.6, 27.2, 27.9 | 28.0, 27.9, 62.6 |
+| 5 nodes | burst, seconds | 72.7, 72.0, 70.4 | 69.2, 68.7, 67.2 |
+| | p99, ms | 22.7, 19.8, 25.3 | 20.3, 19.2, 31.6 |
+| | join, seconds | 5.9, 6.0, 6.0 | 5.6, 5.4, 5.8 |
+| signed | burst, seconds | 95.2, 94.5, cut off | 93.5, 94.6, 91.5 |
+| | p99, ms | 333, 83, cut off | 73, 70, 292 |
+| | join, seconds | 74.1, 66.3, cut off | 63.7, 65.5, 68.3 |
+
+That run was cut off by our limit of 30 s. The signed burst is no cheaper. The new program's third turn had the worse unsigned delays, and that the host alone caused them was not shown.
 
 ## Not tried
 
