@@ -22,11 +22,13 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | --- | --- |
 | Why a TCP of our own, and how does a connection move? | [movable-tcp](movable-tcp.md) |
 | Can a peer be made to resend before its timer fires? | [waking-peers](waking-peers.md) |
-| Why do a node's sessions share one window? | [one-window](one-window.md) |
+| How fast may a node send, and why did its common window go? | [declared-rate](declared-rate.md), [one-window](one-window.md) |
 | How is a long or lossy path filled? | [far-peers](far-peers.md) |
 | What does a burst wait for, and how far is it from its roofline? | [burst-latency](burst-latency.md) |
 | Where does a burst wait between sites? | [far-bursts](far-bursts.md) |
 | What does TCP-MD5 cost, and why? | [signing](signing.md) |
+| How does a live session change its key? | [key-chains](key-chains.md) |
+| What does an export pass cost to send, and what do cheaper ACKs gain? | [cost-of-sending](cost-of-sending.md) |
 | How do standbys stay exact copies? | [session-journal](session-journal.md) |
 | How much may be on a link between nodes, and who goes first? | [link-credit](link-credit.md) |
 | How is a session cut into objects, and why does an idle one sleep? | [session-objects](session-objects.md) |
@@ -48,10 +50,12 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Must a route that keeps changing wait for a barrier? | [contested-routes](contested-routes.md) |
 | How are copies renewed without delaying changes? | [background copies](background-copies.md) |
 | What moves when a node is added? | [placement](placement.md) |
+| Why do an update group's clients share a node? | [placement-by-group](placement-by-group.md) |
+| How does a node decide on several threads? | [lanes](lanes.md) |
 | How does each family get a table of its own? | [tables](tables.md) |
 | How did a family become one file, and what do unused ones cost? | [family-seam](family-seam.md) |
 | When may a route be withdrawn, and from whom? | [one-quiet-barrier](one-quiet-barrier.md), [withdraw-barrier](withdraw-barrier.md) |
-| How are paths stored, filtered and chosen? | [rib-layout](rib-layout.md), [policy](policy.md) |
+| How are paths stored, filtered and chosen? | [rib-layout](rib-layout.md), [compact-paths](compact-paths.md), [policy](policy.md), [term-index](term-index.md) |
 | How does a new import policy reach four million paths? | [reimport](reimport.md) |
 | How do import and export policy change together? | [one-cut](one-cut.md), [policy-versions](policy-versions.md) |
 
@@ -68,7 +72,8 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How do PEs keep sharing output through a takeover? | [vpn-takeover](vpn-takeover.md) |
 | Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md) |
 | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
-| Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md) |
+| How do slow clients share theirs, and how far apart are costly passes? | [slow-readers](slow-readers.md) |
+| Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md), [keeping-what-fits](keeping-what-fits.md) |
 | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |
 
 ## Pacing and latency
@@ -78,8 +83,9 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | When is a change sent, and when held back? | [pacing](pacing.md) |
 | Why does no peer's change wait for another's flood? | [urgent-before-bulk](urgent-before-bulk.md) |
 | How much may a flood have on its way, near and far? | [distance-and-credit](distance-and-credit.md) |
-| Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md) |
+| Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md), [shards-near-the-leader](shards-near-the-leader.md) |
 | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
+| How far may a flood run ahead of export, and why does a cold start wait? | [export-debt](export-debt.md) |
 | Why was a join slow while routes changed? | [joins-under-change](joins-under-change.md) |
 | What bounds the work for thousands of clients that are behind, and why was a joiner slow beside them? | [ranges-in-a-crowd](ranges-in-a-crowd.md) |
 | Where does the processor time of a flap or a burst go? | [flap-cost](flap-cost.md), [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
@@ -108,6 +114,8 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Who may link, ask and change? | [access](access.md) |
 | When can a rollback be promised? | [rollbacks](rollbacks.md) |
 | How do several authors share one configuration? | [several-authors](several-authors.md) |
+| How do many programs add peers at once? | [editing-peers](editing-peers.md) |
+| Which pod may create the cluster, and when is a node's name resolved? | [image-and-kubernetes](image-and-kubernetes.md) |
 
 ## Program
 
@@ -132,6 +140,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How does an operator move in, check the network, and learn who did what? | [moving-in](moving-in.md), [doctor](doctor.md), [audit-trail](audit-trail.md) |
 | How do sixty customers share one policy, and where does our default route live? | [policy-for-many-peers](policy-for-many-peers.md) |
 | How are flaps and each peer's routes counted across nodes? | [watching-peers](watching-peers.md) |
+| How do counters and paths' ages outlive a failover? | [counters-and-ages](counters-and-ages.md) |
 | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
 | What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md), [end-of-rib-waits](end-of-rib-waits.md) |
 | When may End-of-RIB be sent? | [end-of-rib-waits](end-of-rib-waits.md) |

@@ -87,12 +87,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 78 | [peers numbered 251 apart all shared one node](bugs/bug-78-peers-251-apart.md) | mended |
 | 79 | [distant zones looked slow while they were first measured](bugs/bug-79-far-zones-called-slow.md) | mended |
 | 80 | [pacing's collapse, and credit that is earned for nothing](bugs/bug-80-credit.md) | **open in part** |
-| 81 | [a node with a narrow card keeps its clients behind](bugs/bug-81-narrow-card.md) | **open** |
+| 81 | [a node with a narrow card keeps its clients behind](bugs/bug-81-narrow-card.md) | a [limit](../docs/guarantees.md#limits) |
 | 82 | [`config rollback` undid the rollback of the timer](bugs/bug-82-rollback-after-the-timer.md) | mended |
 | 83 | [the first burst on a narrow card deposed the leader](bugs/bug-83-first-burst.md) | mended |
 | 84 | [enough small floods could keep a takeover waiting for room in the feed](bugs/bug-84-feed-that-stays-full.md) | mended |
 | 85 | [a standby parsed the rest of a restarted peer's input in one step](bugs/bug-85-unsliced-inheritance.md) | mended |
-| 86 | [a peer that acknowledges blindly takes a link beyond the node's card](bugs/bug-86-blind-acks.md) | **open** |
+| 86 | [a peer that acknowledges blindly takes a link beyond the node's card](bugs/bug-86-blind-acks.md) | a [limit](../docs/guarantees.md#limits) without the link's true speed |
 | 87 | [a takeover around a closing pass repeated announcements](bugs/bug-87-repeats-after-a-takeover.md) | mended |
 | 88 | [a recovery stopped half-way](bugs/bug-88-recover-half-way.md) | mended |
 | 89 | [`show route --to` showed what no peer was sent](bugs/bug-89-listing-during-a-change-of-policy.md) | mended |
@@ -127,7 +127,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 118 | [an endless loop has a starved node taken out](bugs/bug-118-loop-on-a-starved-node.md) | **open** |
 | 119 | [after a move, a peer that reopened its window was sent nothing](bugs/bug-119-window-reopened-after-a-move.md) | mended |
 | 120 | [a flood with the right sequence numbers stopped other flooded sessions' packets](bugs/bug-120-flood-with-known-numbers.md) | mended |
-| 121 | [a link that becomes narrow beyond the card queues for over a second](bugs/bug-121-narrow-beyond-the-card.md) | **open** |
+| 121 | [a link that becomes narrow beyond the card queues for over a second](bugs/bug-121-narrow-beyond-the-card.md) | a [limit](../docs/guarantees.md#limits) |
 | 122 | [`cluster stop` left slow clients to their hold timers](bugs/bug-122-stop-with-slow-clients.md) | mended |
 | 123 | [two changes of export policy have a stalled client closed](bugs/bug-123-two-changes-across-a-gap.md) | mended |
 | 124 | [a takeover after a change of export policy sends a table again](bugs/bug-124-takeover-after-a-change.md) | mended |
@@ -141,7 +141,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 132 | [a takeover after a change of policy can still repeat routes](bugs/bug-132-no-copy-saw-the-change.md) | mended |
 | 133 | [a stalled client with a deferred withdrawal was closed when it read on](bugs/bug-133-deferred-across-a-gap.md) | mended |
 | 134 | [a slow copy was begun again for as long as a flood lasted](bugs/bug-134-slow-copy-begun-again.md) | mended |
-| 135 | [a lasting flood on narrow cards takes a healthy node out](bugs/bug-135-queue-taken-for-distance.md) | **open** |
+| 135 | [a lasting flood on narrow cards takes a healthy node out](bugs/bug-135-queue-taken-for-distance.md) | a [limit](../docs/guarantees.md#limits) |
 | 136 | [among starved nodes a dead one stayed in service for seconds](bugs/bug-136-dead-among-starved.md) | **open in part** |
 | 137 | [a shard's new owner withdrew a route one barrier too early](bugs/bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bugs/bug-138-two-routes-of-one-class.md) | mended |
@@ -542,8 +542,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 811 | [a node with a chance stall was taken out together with a faulty one](bugs/bug-811-chance-stall-goes-with-a-faulty-node.md) | mended |
 | 812 | [a further cut takes the last copy, just after two nodes were taken out](bugs/bug-741-suspension-in-a-chain-of-cuts.md#bug-812-slower-cuts) | **open** |
 | 830 | [the lab gave a node with five cores four threads, not six](carrier.md#what-a-trace-showed) | mended |
-| 831 | [dozens of costly update groups hold input back in a burst](carrier.md#what-a-trace-showed) | **open** |
-| 832 | [comparing like update groups grows with their square](carrier.md#what-a-trace-showed) | **open** |
+| 831 | [dozens of costly update groups hold input back in a burst](bugs/bug-831-costly-groups-hold-input-back.md) | **open** |
+| 832 | [comparing like update groups grows with their square](carrier.md#what-a-trace-showed) | [mended](slow-readers.md#figures) |
 | 850 | [between sites, one late echo stops the log for over a second](bugs/bug-850-far-log-stalls.md) | mended |
 | 851 | [between sites, a route that is out of fallbacks stays frozen for seconds](bugs/bug-851-parked-route-waits-for-seconds.md) | mended |
 | 870 | [`import` dropped all that followed an unclosed comment](operators-check.md#files-as-people-save-them) | mended |
@@ -1012,10 +1012,13 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1790 | [a node that returned to service made offers in a loop](bugs/bug-1790-returned-node-invites-in-a-loop.md) | the loop is mended; the lost sessions are **not traced** |
 | 1800 | [a hand-over merged stale paths](bugs/bug-1800-hand-over-merges-stale-paths.md) | mended |
 | 1801 | [a second outage ended the routes that an absent client had kept](bugs/bug-1801-second-outage-ends-kept-routes.md) | mended |
+| 1802 | [the paths to one prefix cost their square](bugs/bug-1802-paths-cost-their-square.md) | mended, but for paths that tie |
+| 1803 | [a policy cost all of its terms for each route](bugs/bug-1803-policy-costs-all-its-terms.md) | mended |
 | 1820 | [a master file deleted another program's peer, and enabled a disabled one](bugs/bug-1820-master-file-undoes-anothers-change.md) | **open in part** |
 | 1821, 1822, 1826 | [`import` dropped families and authentication, and succeeded](bugs/bug-1821-import-drops-meaning-and-succeeds.md) | mended |
 | 1823, 1824 | [a reset or a collision took the place of the last error](bugs/bug-1823-retries-hide-the-last-error.md) | mended |
 | 1825 | [`diff` named sessions that did not exist](bugs/bug-1825-diff-resets-sessions-that-do-not-exist.md) | mended |
+| 1827 | [the Dockerfile could not build, and the packaged manual had dead links](bugs/bug-1827-image-does-not-build.md) | mended |
 | 1850 | [an eBGP peer's EVPN and SRv6 routes lost their tunnels](bugs/bug-1850-ebgp-evpn-loses-its-tunnels.md) | mended |
 | 1852 | [an export term's link bandwidth never reached an eBGP peer](bugs/bug-1852-export-cannot-add-link-bandwidth.md) | mended |
 | 1853 | [`compare --mrt` invented attributes](bugs/bug-1853-compare-invents-attributes.md) | mended |
@@ -1052,4 +1055,5 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | mended |
 | 1973 | [a BFD packet that an ingress node had kept ended the peer's next session](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md) | mended |
 
+Cases 2010, 2011 and 2070 name no bug: they test [editing peers](editing-peers.md), [key chains](key-chains.md) and [counters](counters-and-ages.md).
 [Doubts that were tried](doubts.md) have a page of their own.

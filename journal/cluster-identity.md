@@ -63,7 +63,7 @@ An id that the operator chooses, or one hashed from the members as in etcd, can 
 - **Members call former addresses with their stamp.** No rule needs that. It stops images of removed nodes, which are beyond the assumption.
 - **`cluster recover` works on a stopped node.** The unit cannot write `/etc`, and the new id must go there. It tries the named nodes' addresses first.
 
-[The model](../crates/cluster/src/safety/model/identity/mod.rs) now asks the real `State`, `Voters`, `Stamp` and `bootstrap::check` for every decision.
+[The model](../crates/cluster/src/model/identity/mod.rs) now asks the real `State`, `Voters`, `Stamp` and `bootstrap::check` for every decision.
 That costs the symmetry of machines, so `make test` searches only 107,000 states, and draws 1,500 stories, in a few seconds.
 We broke six rules in the real code, one at a time, and it found each: one record is enough, a bare majority answers, a voter need not have saved, changes during
 a joint record, no joint record, and no `standalone` line. The other forms in the table were tried only in the first model.

@@ -37,7 +37,7 @@ That prototype took prompt clients from 35 s to 17.5 with the hold, and to 6.2 w
 
 ## Figures
 
-Each is one run on 32 borrowed vCPUs, without LTO, and with a debt of 20 s. Those machines were slow: a join took 2.6 to 5.5 s, against 1.8 on a calm one. No run was made in turns with the old program.
+Each is one run on 32 vCPUs, without LTO, and with a debt of 20 s. Those machines were slow: a join took 2.6 to 5.5 s, against 1.8 on a calm one. No run was made in turns with the old program.
 
 | | rule | result |
 | --- | --- | --- |
@@ -45,14 +45,14 @@ Each is one run on 32 borrowed vCPUs, without LTO, and with a debt of 20 s. Thos
 | the same | no overflow, no hold, one lane | prompt clients after 31 s. The deciding thread bound the first 14 s, and the paced round the rest. |
 | with its own readers | hold, three lanes | 64 MB of input left after 26 s. Export stayed held while floods waited for room. That is mended, and was not run again. |
 | `carrier` | the same | 310 MB of input left after 50 s. Export managed about 50,000 routes a second, so one table was over the debt. |
-| the referee's `many-talkers` | the rate of the last 2 s | not done after 108 s |
-| the same | the rate falls only under a backlog | 60.5 s, against a must of 40. Export managed about 15,000 routes a second, and was never held. |
+| an outside check's `many-talkers` | the rate of the last 2 s | not done after 108 s |
+| the same | the rate falls only under a backlog | 60.5 s, against a target of 40. Export managed about 15,000 routes a second, and was never held. |
 | `kestrel`, input of `withdraw`; `announce` | no overflow | 0.9; 1.2 s. The old program took 2.1 s for each. The whole phases took 10.0 and 7.3 s. |
 
 On four busy cores, `flood_outruns_export.py` was acknowledged after 28 s, and the rest took 9 s.
 With a debt of 15 s, and both at once on those cores, `STALLED=30 TERMS=1000` took 89 and 26 s, and `JOINING=40 TERMS=220` 37 and 13 s. The old rules had 120 and 14, and 70 and 1.5.
 
-**So no must is shown to be met.** A cluster that needs more than the debt for one table cannot hold it, and then decides and sends routes several times, which makes export slower still.
+**So no target is shown to be met.** A cluster that needs more than the debt for one table cannot hold it, and then decides and sends routes several times, which makes export slower still.
 
 ## What is left
 

@@ -78,7 +78,7 @@ between two followers carries a hello every 80 ms, and no node can know of a mor
 - A little later the leader names joiners, and owners copy their slots to them in the background. A shard's joiner reads it in the background too,
   also before a planned move, which then only makes it change places with the owner. Either copy has only a small window on its way (`node/copying.rs`).
 
-A node that only fails in part gets the least remedy that helps (I15). [One function](../crates/cluster/src/speed/detector/mod.rs) decides
+A node that only fails in part gets the least remedy that helps (I15). [One function](../crates/cluster/src/health/mod.rs) decides
 which, and [the guarantees](../docs/guarantees.md#p8-a-fault-in-part-ends-no-session) list them.
 
 A node that was only paused wakes up to find that nothing it proposes commits. What it still sends until

@@ -85,4 +85,4 @@ The rest only keeps flapping from putting that off, and no answer rests on it.
 A hold usually takes two or three barriers. All that we send goes on, and no timer ends a session that is held. Its FIN or reset takes effect afterwards, or a pool
 of sessions could outlast every hold.
 
-[`select/tests/gaps`](../crates/rib/src/select/tests/gaps/mod.rs) searches the real shards, Loc-RIB and export for a message that breaks either rule.
+[`decision/tests/gaps`](../crates/rib/src/decision/tests/gaps/mod.rs) searches the real shards, Loc-RIB and export for a message that breaks either rule.

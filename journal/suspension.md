@@ -21,7 +21,7 @@ After `stall_after`, 48 ms, the leader *suspends* the node. One entry moves its 
 every standby in the map, and a takeover still asks nobody. What is new is that this joiner needs no routes: the node stays in service, so its channels last, and owners go on
 sending it every batch. Once it acknowledges them, commits wait for it again, and the usual report makes it a standby. Its own slots are handed over as in a drain, and it becomes the standby of its shards.
 
-The [model of takeovers](../crates/cluster/src/safety/model/takeover.rs) lets the leader suspend any node at any time. It shows that nothing acknowledged is lost, and that a suspended copy
+The [model of takeovers](../crates/cluster/src/model/takeover.rs) lets the leader suspend any node at any time. It shows that nothing acknowledged is lost, and that a suspended copy
 lacks only what its present owner has sent it. It finds the loss if an owner goes by a node's role, and not by the slot's standbys.
 
 A guess must stay harmless, and rare (`speed/detector/stalls.rs`).

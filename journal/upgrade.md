@@ -38,7 +38,7 @@ To take that out too, the old cluster would have to ask the new after every rest
 
 The new side does not wait for old leases to end. A sealed slot can only repeat committed bytes, which is what a deposed owner does in any takeover.
 
-[The model](../crates/cluster/src/safety/model/upgrade.rs) has two overlapping commands, late and repeated steps, moves and two restarts: 193,000 states. It takes each log on trust, and has one pause for each command.
+[The model](../crates/cluster/src/model/upgrade.rs) has two overlapping commands, late and repeated steps, moves and two restarts: 193,000 states. It takes each log on trust, and has one pause for each command.
 **It found a fault that the lab had not.** The command repeats its offer before the pause, to try the disks. That let a displaced command take the old cluster back, while the other's step was still on its way to the new one.
 The sessions were then released to an attempt that nobody followed, and neither cluster would ever speak. An offer now names the last. Five other rules were each broken once, and it found all five.
 
