@@ -58,10 +58,10 @@ impl PeerEntry {
         PeerEntry::read_all(&text, folder).map_err(|it| it.in_file(path))
     }
 
-    /// An entry from `KEY=VALUE` settings. A value is TOML, or else is taken for text.
+    /// An entry from `KEY=VALUE` settings. A value is TOML, or else is taken for text. Space around it does not count.
     pub fn from_settings(settings: &[(&str, String)]) -> Result<PeerEntry, Error> {
-        let line = |(key, value): &(&str, String)| match value.parse::<Value>() {
-            Ok(Value::Datetime(_)) | Err(_) => format!("{key} = {}\n", Self::quoted(value)),
+        let line = |(key, value): &(&str, String)| match value.trim().parse::<Value>() {
+            Ok(Value::Datetime(_)) | Err(_) => format!("{key} = {}\n", Self::quoted(value.trim())),
             Ok(value) => format!("{key} = {value}\n"),
         };
         let text = "[[peer]]\n".to_owned() + &String::from_iter(settings.iter().map(line));

@@ -201,3 +201,16 @@ proptest! {
         }
     }
 }
+
+/// Bug 2101.
+#[test]
+fn space_around_a_setting_is_no_part_of_its_value() {
+    let settings = [
+        ("password ", " hunter2"),
+        ("hold_time ", " 30"),
+        ("description", "' a '"),
+    ];
+    let entry = PeerEntry::from_settings(&settings.map(|(key, value)| (key, value.to_owned())));
+    let expected = "password = 'hunter2'\nhold_time = 30\ndescription = ' a '";
+    assert_eq!(entry.unwrap().0, expected.parse().unwrap());
+}
