@@ -36,6 +36,7 @@ It keeps that slot when it is removed, as its connection may still be closing. N
 
 The table is not saved. A generation begins with a fresh plan, so the disk's format is unchanged, and an old disk gets the gain. A shadow gets a fresh plan with the configuration that it copies,
 and all its slots are born again in that entry. So sessions that are handed over are placed, and the hand-over's format knows nothing of it.
+A peer that has been removed is not in that plan, but may still bring a hold-down or a closing session. Its address is then added with its hashed slot ([bug 2100](bugs/bug-2100-hand-over-splits-a-removed-peer.md)).
 
 A table has at most 32,768 steps, which is 16,000 scattered addresses. Past that, all further addresses are hashed.
 
@@ -115,4 +116,3 @@ The burst's processor time does not fall: passes follow each other sooner, so le
 
 - A peer whose group changes, or that is carved out of a configured range, keeps its slot. That costs its node one more update group until the next hand-over or generation.
 - A node that is added takes the last few slots of every other, and so has more classes than they do.
-- A session that is handed over while it closes, after its peer was removed, is not in the new table. If that peer is admitted again before the session has closed, it may get another slot, and the old connection then times out.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ids::{LogIndex, NodeId, SlotTable};
+use ids::{LogIndex, NodeId, SlotRange, SlotTable};
 
 use super::forecast::{Forecast, Stage};
 use super::{Findings, NodeDetails, PeerCheck, State, Submission, placement};
@@ -159,6 +159,10 @@ impl State {
             Change::Restart(report) => report.apply(map),
             Change::ClusterMode(attempt, step) => {
                 self.change_cluster_mode(map, (attempt, step), index)?
+            }
+            Change::KeepSlots(peers) => {
+                let hashed = SlotTable::of(peers.into_iter().map(|it| (it..=it, SlotRange::ALL)));
+                map.slot_table = Arc::new(map.slot_table.extended(&hashed));
             }
             Change::Quarantine(more) => Arc::make_mut(&mut map.quarantine).merge(&more),
             Change::Inherit(more, seen) => {

@@ -1,15 +1,18 @@
 //! Giving the sessions out in the pause, and taking them in.
 
 use std::{
+    collections::BTreeSet,
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use handover::{Adopt, Reply, Result, Seal, failed};
+use cluster::Change;
+use handover::{Adopt, Reply, Result, Seal, failed, parse};
 use node::{Departure, Threads};
 use rib::{Corrections, LogIndex};
 
-use super::Service;
+use super::{Service, cluster_mode::submit};
 
 /// What peers can still read in this time need not cross to the other cluster.
 const LAST_OUTPUT: Duration = Duration::from_millis(50);
@@ -95,7 +98,22 @@ impl Service {
         .await
     }
 
+    /// A peer that has been removed may still have a hold-down, or a session that is closing. If it were
+    /// configured again, it would get another slot than the one that holds those.
+    async fn keep_slots_of_removed_peers(&self, all: &Adopt) -> Result<()> {
+        let (map, _) = self.view().await?;
+        let sessions = all.sessions.iter().map(|it| &it.peer);
+        let peers = sessions.chain(all.hold_downs.iter().map(|it| &it.peer));
+        let mut removed: BTreeSet<IpAddr> = peers.map(|it| parse(it)).collect::<Result<_>>()?;
+        removed.retain(|&it| map.slot_table.range_of(it).is_none());
+        match removed.is_empty() {
+            true => Ok(()),
+            false => submit(&self.handle, Change::KeepSlots(removed)).await,
+        }
+    }
+
     pub(super) async fn adopt(&self, all: Adopt) -> Result<Reply> {
+        self.keep_slots_of_removed_peers(&all).await?;
         let corrections = all.corrections.into_iter().map(Corrections::new);
         let (request, corrections) = (
             (self.attempt, self.serial),
