@@ -32,6 +32,8 @@ pub(super) enum Gate {
 pub(super) struct Floods {
     debt: ExportDebt,
     first_load: FirstLoad,
+    /// Since the last tick this node has entered service, or its cluster has begun to speak.
+    has_begun_to_serve: bool,
     measured_until: Option<Instant>,
     gate: Gate,
     /// This node's, as the others last heard it.
@@ -45,6 +47,7 @@ impl Floods {
         Floods {
             debt: ExportDebt::new(groups),
             first_load: FirstLoad::default(),
+            has_begun_to_serve: true,
             measured_until: None,
             gate: Gate::AllPeers,
             told: Account::default(),
@@ -71,6 +74,8 @@ impl Floods {
 
     pub(super) fn follow(&mut self, view: &View, old: &View, mesh: &mut Mesh) {
         let goes_on = |node| view.map.tenure(node) == old.map.tenure(node);
+        let speaks = |view: &View| view.map.cluster_mode.speaks();
+        self.has_begun_to_serve |= !goes_on(view.me) || speaks(view) && !speaks(old);
         self.debt
             .keep_accounts(|node| goes_on(node) && goes_on(view.me));
         for node in view
@@ -149,7 +154,8 @@ impl Floods {
             table.postponed_since().is_some(),
         );
         let was_holding = self.first_load.holds_export();
-        if !table.is_ready() {
+        let has_inherited = std::mem::take(&mut self.has_begun_to_serve) && !table.is_empty();
+        if has_inherited || !table.is_ready() {
             self.first_load.skip();
         } else if !self.first_load.is_over() {
             let routes = table.unicast_len();

@@ -68,7 +68,7 @@ struct Loading {
 }
 
 impl FirstLoad {
-    /// This node has copied its Loc-RIB, so the cluster is not new.
+    /// The Loc-RIB's routes are older than this node's service, so clients may have had them for long.
     pub(crate) fn skip(&mut self) {
         (self.stage, self.holds_export) = (Stage::Over, false);
     }
