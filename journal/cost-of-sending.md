@@ -40,7 +40,8 @@ That program also had [the declared rate](declared-rate.md), and an earlier form
 and data no longer waits out a rest that ACKs have caused. That queue is read first. An ACK that overtakes its peer's data therefore shows a gap only until the same round's data arrives.
 The test in the kernel's filter takes 23 instructions, so the Bloom filters have 1% less room.
 
-**A member's bare ACK makes no slot ready** (`sessions/partition/acks.rs`), if the member has nothing left to send. Its session joins only the part of the step that transmits.
+**Taken out again: a member's bare ACK makes no slot ready** ([the patch](../experiments/bare-acks-skip-the-slot.patch)), if the member has nothing left to send. Its session joined only the part of the step that transmits.
+That assumed that such an ACK leaves nothing to journal, but one signed with a new key does, and three of the simulator's tests of key chains failed. 4% of a worker does not pay for an exception to the ready lists.
 A thread that has no time to spare gains nothing, as the ACK and the next pass then meet in one step.
 
 **Unsigned frames go straight to the kernel.** They were first collected and offered to the sender threads, which took 0.8% in a profile. This was not timed by itself.
@@ -48,7 +49,7 @@ A thread that has no time to spare gains nothing, as the ACK and the next pass t
 **A wrong guess** was that the pass's way from a chunk to a frame hides copies or journal records. Cutting, queueing and the header take 7% together.
 A second was that saved time shows as idle time. A worker with time to spare takes more and smaller turns, as [before](burst-cost.md#what-is-left).
 
-## All three together
+## All three together, with the one that was taken out
 
 69bf3b47 and 03c45ccc took three turns each, built with LTO, on 32 vCPUs. This is `kestrel` with 200,000 prefixes, bursts of 4 s and seed 2081.
 The vCPUs waited for their host for 16, 2 and 57 s in the old program's turns, and for 3, 1 and 41 s in the new one's. **So only the second turns compare in delay.**

@@ -142,9 +142,6 @@ impl Slots {
         if !self.view.map.cluster_mode.speaks() {
             return;
         }
-        if matches!(&inbound, Inbound::Tcp(packet) if self.take_bare_ack(packet, now)) {
-            return;
-        }
         let peer = inbound.peer();
         if matches!(&inbound, Inbound::Tcp(it) if it.segment.flags.contains(tcp::Flags::SYN)) {
             self.keep_bfd_up(peer, now);

@@ -24,7 +24,6 @@
 //! | `transmit` | build packets |
 //! | `following` | parse input as a standby |
 
-mod acks;
 mod barrier;
 #[cfg(test)]
 mod call_tests;
@@ -160,7 +159,6 @@ pub(crate) struct Slots {
 
     pub(super) budget: tcp::Budget,
     alarms: Alarms,
-    acked: Vec<acks::Acked>,
     line: line::Line,
 
     pub(super) links: Links,
@@ -222,7 +220,6 @@ impl Slots {
             untold: Untold::default(),
             budget: tcp::Budget::default(),
             alarms: Alarms::default(),
-            acked: Vec::new(),
             line: Default::default(),
             links: Links::default(),
             passes: Passes::default(),
@@ -320,7 +317,7 @@ impl Slots {
         more |= self.seal(wall_clock.journal_time_s(now), now);
         // A slot without other copies has committed by now. What follows from that takes another step.
         let has_committed = self.commit(wall_clock, now);
-        let deadline = self.with_acked_ready(|slots| is_leased.then(|| slots.transmit(now))?, now);
+        let deadline = is_leased.then(|| self.transmit(now)).flatten();
         more |= is_some_member_full && self.has_passes_to_take();
         self.owned.visit(|_, owner| {
             owner.settle(

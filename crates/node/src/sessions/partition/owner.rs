@@ -172,16 +172,12 @@ impl Owner {
         local: SocketAddr,
         remote: SocketAddr,
     ) -> Option<&mut Session> {
-        let at = self.position(local, remote)?;
-        Some(&mut self.sessions[at])
-    }
-
-    pub(super) fn position(&self, local: SocketAddr, remote: SocketAddr) -> Option<usize> {
         let is_it = |it: &Session| {
             let tcp = &it.transport.tcp;
             (tcp.local(), tcp.remote()) == (local, remote) && it.fsm.takes_segments()
         };
-        self.sessions.find(remote.ip(), is_it)
+        let at = self.sessions.find(remote.ip(), is_it)?;
+        Some(&mut self.sessions[at])
     }
 
     /// Fails if the packet is forged, damaged or from a stranger.

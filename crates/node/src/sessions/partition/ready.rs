@@ -1,7 +1,7 @@
 //! Ready lists: a step visits only the slots and sessions that something has happened to.
 //!
 //! Nobody has to remember to say so. Whatever is lent out for changing is ready from then on, until a
-//! step finds it at rest. The one exception is for [bare ACKs](super::acks).
+//! step finds it at rest.
 
 use cluster::{SLOTS, SlotId};
 
@@ -87,19 +87,6 @@ impl<T> BySlot<T> {
         let item = self.all.get_mut(usize::from(slot.0))?.as_deref_mut()?;
         self.ready.insert(slot.0.into());
         Some(item)
-    }
-
-    /// Lends it out without making it ready.
-    pub(super) fn get_quietly(&mut self, slot: SlotId) -> Option<&mut T> {
-        self.all.get_mut(usize::from(slot.0))?.as_deref_mut()
-    }
-
-    pub(super) fn ready_slots(&self) -> Ready {
-        self.ready.clone()
-    }
-
-    pub(super) fn rest(&mut self, slot: SlotId) {
-        self.ready.remove(slot.0.into());
     }
 
     pub(super) fn insert(&mut self, slot: SlotId, item: T) {

@@ -154,31 +154,6 @@ impl<S> Sessions<S> {
         self.list.get_disjoint_mut(positions).ok()
     }
 
-    /// Lends one out without making it ready.
-    pub(super) fn get_quietly(&mut self, at: usize) -> Option<&mut S> {
-        self.list.get_mut(at)
-    }
-
-    /// Makes one ready, and returns whether it was not.
-    pub(super) fn wake_resting(&mut self, at: usize) -> bool {
-        let is_resting = at < self.list.len() && !self.ready.contains(at);
-        if is_resting {
-            self.wake(at);
-        }
-        is_resting
-    }
-
-    /// Ends the readiness of one, which also sleeps if `until` says for how long at most. Returns whether all are now at rest.
-    pub(super) fn rest(&mut self, at: usize, until: Option<Option<Instant>>) -> bool {
-        self.ready.remove(at);
-        if let Some(wakes_at) = until {
-            self.awake.remove(at);
-            self.wakes_at[at] = earliest(self.wakes_at[at], wakes_at);
-            self.first_wakes_at = earliest(self.first_wakes_at, wakes_at);
-        }
-        self.ready.next(0).is_none()
-    }
-
     fn wake(&mut self, at: usize) {
         self.ready.insert(at);
         self.awake.insert(at);
@@ -277,14 +252,15 @@ impl<S> Sessions<S> {
         mut is_at_rest: impl FnMut(&mut S) -> bool,
         mut until: impl FnMut(&mut S) -> Option<Option<Instant>>,
     ) -> bool {
-        let mut next = 0;
-        while let Some(at) = self.ready.next(next) {
-            next = at + 1;
-            if is_at_rest(&mut self.list[at]) {
-                let until = until(&mut self.list[at]);
-                self.rest(at, until);
+        self.ready.retain(|at| {
+            let is_at_rest = is_at_rest(&mut self.list[at]);
+            if is_at_rest && let Some(time) = until(&mut self.list[at]) {
+                self.awake.remove(at);
+                self.wakes_at[at] = earliest(self.wakes_at[at], time);
+                self.first_wakes_at = earliest(self.first_wakes_at, time);
             }
-        }
+            !is_at_rest
+        });
         self.ready.next(0).is_none()
     }
 }
