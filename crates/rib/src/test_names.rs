@@ -87,3 +87,10 @@ pub(crate) fn write(
         None => writer.withdraw(route),
     });
 }
+
+/// What [`crate::AdjIn::add_copy`] takes for these `runs`, with an epoch and a time of zero.
+pub(crate) fn copy_of(runs: &[u8]) -> Vec<u8> {
+    let (epoch, time_s) = (0_u64.to_be_bytes(), 0_u32.to_be_bytes());
+    let length = (runs.len() as u32).to_be_bytes();
+    [&epoch[..], &time_s, &length, runs].concat()
+}

@@ -102,7 +102,7 @@ fn random_session(net: u8, host: u8, rng: &mut StdRng) -> (Source, Dialect, AdjI
             bgp::Nlri::from(prefix).to_wire(&mut Vec::new()),
         );
         let run = run.take();
-        let copy = [&[0; 8][..], &(run.len() as u32).to_be_bytes(), &run].concat();
+        let copy = crate::test_names::copy_of(&run);
         routes.add_copy(shard_of(prefix), &copy).unwrap();
     }
     (source, dialect, routes)
@@ -311,7 +311,7 @@ fn a_preview_adds_the_new_igp_costs_to_aigp() {
         attrs.others = vec![0x80, 26, 11, 1, 0, 11, 0, 0, 0, 0, 0, 0, 0, host];
         run.announce(&attrs.to_bytes(), route.to_wire(&mut Vec::new()));
         let (run, mut routes) = (run.take(), AdjIn::default());
-        let copy = [&[0; 8][..], &(run.len() as u32).to_be_bytes(), &run].concat();
+        let copy = crate::test_names::copy_of(&run);
         routes.add_copy(shard_of(key.clone()), &copy).unwrap();
         let mut picker = Picker::new(everything(None, 10));
         routes.pick(source, &mut picker);

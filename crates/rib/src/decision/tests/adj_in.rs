@@ -113,7 +113,7 @@ proptest! {
             let at = at % bytes.len();
             bytes[at] = value;
         }
-        let copy = [&[0; 8][..], &(bytes.len() as u32).to_be_bytes(), &bytes].concat();
+        let copy = names::copy_of(&bytes);
         let _ = AdjIn::default().add_copy(shard_of(route.prefix), &copy);
         let (mut owner, from) = (Owner::new(), source(Role::Ebgp, 1));
         owner.shards.add_source(from.clone());
