@@ -56,6 +56,7 @@ fn in_words(wanted: &str) -> &str {
         "u8" => "a whole number from 0 to 255, without quotes",
         "u16" => "a whole number from 0 to 65535, without quotes",
         "u32" => "a whole number from 0 to 4294967295, without quotes",
+        "a nonzero u32" => "a whole number from 1 to 4294967295, without quotes",
         "u64" | "usize" => "a whole number from 0 up, without quotes",
         "a boolean" => "true or false, without quotes",
         "a string" => "text in \"quotes\"",

@@ -25,6 +25,7 @@ fn a_refusal_names_the_cause_and_no_type_of_ours() {
         (HOLD, "hold_time = [9]", "is a list"),
         (HOLD, "max_prefixes = 1,000", "without commas"),
         (HOLD, "passive = 'yes'", "true or false"),
+        ("interface", "link_mbit = 0\ninterface", "from 1 to"),
         (HOLD, "families = 'ipv4'", "a list in [brackets]"),
         (HOLD, "families = ['ip4']", "not one of the choices"),
         (HOLD, "import = 7", "text in \"quotes\""),
