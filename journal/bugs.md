@@ -1054,6 +1054,10 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1971 | [a session that ended in a takeover was part of no outage](bugs/bug-1971-takeover-hides-an-outage.md) | mended |
 | 1972 | [a late client's wait for a restarting source ends with the first peer's](bugs/bug-1972-late-client-shares-an-earlier-wait.md) | mended |
 | 1973 | [a BFD packet that an ingress node had kept ended the peer's next session](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md) | mended |
+| 2100 | [a removed peer got a second slot after a hand-over](bugs/bug-2100-hand-over-splits-a-removed-peer.md) | mended |
+| 2101 | [`--set 'password = x'` kept the space](bugs/bug-2101-set-keeps-a-space-in-a-password.md) | mended |
+| 2120 | [after a hand-over, one peer could hold back all clients](bugs/bug-2120-hand-over-begins-a-first-load.md) | mended |
+| 2140 | [at a far too low rate, a very long UPDATE outlasts a short hold time](bugs/bug-2140-long-message-at-a-low-rate.md) | **open** |
 
-Cases 2010, 2011 and 2070 name no bug: they test [editing peers](editing-peers.md), [key chains](key-chains.md) and [counters](counters-and-ages.md).
+Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -481,7 +481,7 @@ A second reader has since accepted the tutorial. In `repeats_under_attack.py` th
 
 ## With placement, lanes, the declared rate and key chains
 
-These changed after d59bd05d. Each row is its author's account. "None" means that no second reader has compared the test with its earlier form.
+These changed after d59bd05d. Each row is its author's account. "None" means that no second reader has compared the test with its earlier form. Neither tester wrote the changes.
 
 ### Sending
 
@@ -489,29 +489,29 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 
 | test | change | second reader |
 | --- | --- | --- |
-| `threads_keep_one_queue_short…` | The link must be 90% used, not 95%, also at the true rate, as the bucket charges headers that the model lacks. | None |
-| `a_small_write_does_not_wait…` | 20 ms, not 15 | None |
-| `a_shallow_queue_seldom_overflows` | 5% may be lost, not 3%. | None |
-| `far_clients_fill_most_of_a_link_with_a_shallow_queue` | Now `far_clients_get_a_third…`: 30% of the link, not 60%, and 8% lost, not 3%. | None |
-| `a_lone_client_seldom_overflows…`, `nor_do_a_few_that_may_each_be_spared…` | Merged into `a_few_clients_seldom_overflow…`, which allows a loss of 8%, not 1 to 4.5%. At the true rate it allows 5% in a queue of 4 ms, and 1% in one of 10. The case of 20 ms with a queue of 4 ms runs only at the true rate. | None |
-| `a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card`, `nor_does_a_blind_client_that_hides_among_twenty`, `no_heartbeat_waits_too_long_behind_a_burst_after_a_trickle` | They must now pass. | None |
-| `a_stuck_senders_queue_is_the_nics…` | That queue is now reported apart from the NIC's, which is the fix. | None |
-| The scenario `narrow` | It declares `link_mbit = 200`. `make test` also runs it with `--link-mbit 0`, which is the old test. | None |
-| The simulator's `overload` | NICs state no speed, the right one, half of it, or 50 times it. | None |
+| `threads_keep_one_queue_short…` | The link must be 90% used, not 95%, also at the true rate, as the bucket charges headers that the model lacks. | The tester of streams: it costs only time. |
+| `a_small_write_does_not_wait…` | 20 ms, not 15 | The same |
+| `a_shallow_queue_seldom_overflows` | 5% may be lost, not 3%. | The tester of streams: **it could cost more than time,** as heartbeats share that queue and the model has none. In four runs on real processes, with queues of 4 to 8 ms, no node was taken out. `make test` has nothing with far clients, a shallow queue, no rate and heartbeats. |
+| `far_clients_fill_most_of_a_link_with_a_shallow_queue` | Now `far_clients_get_a_third…`: 30% of the link, not 60%, and 8% lost, not 3%. | The same for the loss. The lower use spends P3's 30 s: 200 clients, 25 ms away behind 100 Mbit/s, joined in 13.1 and 14.1 s, against 10.6 and 11.3 at 4833e38c. |
+| `a_lone_client_seldom_overflows…`, `nor_do_a_few_that_may_each_be_spared…` | Merged into `a_few_clients_seldom_overflow…`, which allows a loss of 8%, not 1 to 4.5%. At the true rate it allows 5% in a queue of 4 ms, and 1% in one of 10. The case of 20 ms with a queue of 4 ms runs only at the true rate. | The same for the loss. **Looser at the true rate too:** in 4 ms, one near client was allowed 2% and a few 3%. |
+| `a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card`, `nor_does_a_blind_client_that_hides_among_twenty`, `no_heartbeat_waits_too_long_behind_a_burst_after_a_trickle` | They must now pass. | The tester of streams: stricter |
+| `a_stuck_senders_queue_is_the_nics…` | That queue is now reported apart from the NIC's, which is the fix. | Judged only from this account |
+| The scenario `narrow` | It declares `link_mbit = 200`. `make test` also runs it with `--link-mbit 0`, which is the old test. | The tester of streams: stricter |
+| The simulator's `overload` | NICs state no speed, the right one, half of it, or 50 times it. | Judged only from this account |
 | `filter/tests.rs` | `peers_that_are_placed_by_update_group_…` failed, and now goes through the trusted connections only, as its four flooded ones belong in other queues. `segment` writes a data offset of 5, not 0. | None |
 
 ### Deciding and export
 
 | test | change | second reader |
 | --- | --- | --- |
-| `eight_seconds_of_export_may_be_postponed_until_a_marker_waits_in_vain` | Deleted with `export_rate.rs`. The tests of `flow/export_debt.rs` replace it. | None |
-| `what_export_has_no_time_for_is_not_postponed` | Deleted with the overflow. `a_round_that_is_full_is_decided_although_floods_go_on` replaces it. | None |
-| `nothing_is_postponed_before_the_log_says_so_and_a_barrier_has_followed` | Now `nothing_is_postponed_before_a_statement_with_the_last_rounds_index_has_been_proposed`, as the rule changed. The searches of `gaps/floods.rs` are unchanged. | None |
-| `a_step_of_import_counts_the_terms_of_the_policy` | Its prefix conditions stand under `not.not`, as the index of terms rules plain ones out. Its bounds are unchanged. | None |
-| `the_peers_with_most_paths_to_a_crowded_route_are_named_…` | A change among 5,000 paths must be charged 250 bytes of budget, not 2,000. It is now an indexed lookup and a move, which is charged an eighth of a search. | None |
-| `export/tests/moves.rs` | All its searches let peers follow milestones. `no_policy_is_applied_to_a_route_that_was_gone_before_it` runs as before, and a new twin without short steps allows no gap. | None |
-| `POLICY=1 routes_keep_moving.py` | It must now pass (bug 1910). | None |
-| `export/tests/search` | Two more arguments. The three older searches draw as before. | None |
+| `eight_seconds_of_export_may_be_postponed_until_a_marker_waits_in_vain` | Deleted with `export_rate.rs`. The tests of `flow/export_debt.rs` replace it. | The tester of lanes: the new tests cover only the meter. |
+| `what_export_has_no_time_for_is_not_postponed` | Deleted with the overflow. `a_round_that_is_full_is_decided_although_floods_go_on` replaces it. | The tester of lanes: exact for the new rule. **It does not test that a full node withholds credit,** which now keeps P3. |
+| `nothing_is_postponed_before_the_log_says_so_and_a_barrier_has_followed` | Now `nothing_is_postponed_before_a_statement_with_the_last_rounds_index_has_been_proposed`, as the rule changed. The searches of `gaps/floods.rs` are unchanged. | The tester of lanes: exact for the new rule |
+| `a_step_of_import_counts_the_terms_of_the_policy` | Its prefix conditions stand under `not.not`, as the index of terms rules plain ones out. Its bounds are unchanged. | The tester of lanes: as strict |
+| `the_peers_with_most_paths_to_a_crowded_route_are_named_…` | A change among 5,000 paths must be charged 250 bytes of budget, not 2,000. It is now an indexed lookup and a move, which is charged an eighth of a search. | The tester of lanes: **eight times weaker,** in step with the charge that it tests |
+| `export/tests/moves.rs` | All its searches let peers follow milestones. `no_policy_is_applied_to_a_route_that_was_gone_before_it` runs as before, and a new twin without short steps allows no gap. | The tester of streams: sound. None of its searches has `Following::Never` any more. |
+| `POLICY=1 routes_keep_moving.py` | It must now pass (bug 1910). | The tester of streams: sound |
+| `export/tests/search` | Two more arguments. The three older searches draw as before. | The tester of streams: sound |
 
 ### Configuration, the cluster and the simulator
 
@@ -520,9 +520,11 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | `scripts/tutorial.sh` | In one check of `doctor`, the switch drops only peers' packets of over 1,000 bytes, not all of them. Dropping KEEPALIVEs moved the ingress address in about one run of four, and `doctor` then rightly failed for 20 s of the next check's 30. The script also has three more checks of the web page. | None |
 | `only_what_the_ends_agreed_on_resets_a_session` | It asks `Config::changes_terms`, as fingerprints now say only whether a session is signed. Its rows and expectations are the same. | None |
 | `api/tests/current.rs`, `api/tests/stories.rs` | The first goes through the audit layer, and has bodies for the new operations. The second takes a number of writers, and with none draws what it did. | None |
-| `cluster/tests/faults/checker.rs` | "Reborn with a copy in service" no longer applies to a shadow, which drops its slots on purpose. No older test there makes a shadow. | None |
+| `cluster/tests/faults/checker.rs` | "Reborn with a copy in service" no longer applies to a shadow, which drops its slots on purpose. No older test there makes a shadow. | The tester of streams: sound, but the exception covers every mode that does not speak, not only a shadow. |
 | The simulator's check `signatures` | It excuses a segment that is signed with another key of a chain. Without a chain it is as strict. Peers now drop wrongly signed segments. | None |
 | The simulator's seeds | **Their schedules have shifted,** as nodes now have a wall clock. A quarter of the long seeds draw `classes`, and some draw `keys`. Every second `Change::Configure` carries a plan that ignores the table in force. `converge` also checks counters, and in seeds ages. | None |
+| `config/tests/wording.rs` | One more row, for `link_mbit = 0` | None |
+| `rib`'s tests that make a copy by hand | They write the paths' time into it. | None |
 | `codec/services.rs` | It also asserts that counting by length fields equals the decoder. | None |
-| The planted bugs `trust-unsigned`, `password-from-configuration`, `promote-stale-copy`, `share-across-locations`, `share-whatever-was-held` and `copy-without-eras` | The same bugs on moved lines. They apply, but no run is recorded in which they bit again. | None |
+| The planted bugs `trust-unsigned`, `password-from-configuration`, `promote-stale-copy`, `share-across-locations`, `share-whatever-was-held` and `copy-without-eras` | The same bugs on moved lines. They apply, but no run is recorded in which they bit again. | The tester of streams: `promote-stale-copy` plants the same bug, and the two of export were not run. The others have none. |
 | Many others | Only new names, types, fields and arguments: a node's address, `Lanes` for `Shards`, `hashed_slot` for `slot_of`, keys for `password`. | None |
