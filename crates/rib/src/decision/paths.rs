@@ -200,7 +200,7 @@ impl<P: Copy> Paths<P> {
             Paths::List { sorted, merits } => {
                 if sorted.len() == sorted.capacity() {
                     // Doubling would waste a third of the largest thing that a shard holds.
-                    sorted.reserve_exact(2 + sorted.len() / 4);
+                    sorted.reserve_exact(1 + sorted.len() / 4);
                 }
                 let order = path.order();
                 sorted.insert(sorted.partition_point(|it| it.order() < order), path);
