@@ -23,6 +23,8 @@ const MEASURED_FOR: Duration = LONGEST_EXPORT_WAIT.saturating_mul(2);
 pub(super) enum Gate {
     /// Export is held back, so no token waits for it.
     Open,
+    /// Nothing, while churn waits as usual. Floods have no room, so only the round gains, and export gets whole pages.
+    Sample,
     /// The peers that keep up, as for churn. The others are busy with a table that no short wait would finish.
     LevelPeers,
     /// Also the peers that have fallen behind by our fault, so that they catch up.
@@ -111,7 +113,7 @@ impl Floods {
         now: Instant,
     ) -> Gathering {
         let own = Account {
-            room: self.debt.room(),
+            room: self.room(),
             ..self.told
         };
         self.tell(own, view, mesh);
@@ -125,6 +127,13 @@ impl Floods {
             is_full: self.is_full,
             is_prolonged: self.first_load.gathered_for(now).is_some(),
             takes_all: self.first_load.takes_all(now),
+        }
+    }
+
+    fn room(&self) -> usize {
+        match self.first_load.may_overrun() {
+            true => usize::MAX,
+            false => self.debt.room(),
         }
     }
 
@@ -144,7 +153,7 @@ impl Floods {
         now: Instant,
     ) {
         let own = Account {
-            room: self.debt.room(),
+            room: self.room(),
             postponed: shards.postponed(),
         };
         self.tell(own, view, mesh);
@@ -166,10 +175,11 @@ impl Floods {
                 has_round,
                 paths: shards.path_count(),
                 sessions: self.debt.sessions(),
+                distinct_routes: (shards.cluster_unicast_routes()).unwrap_or(routes + postponed),
+                most_overrun: self.debt.most_overrun(),
+                is_full: self.is_full,
             };
-            // Floods that wait for room get none while export is held.
-            let debt = if self.is_full { Level::Over } else { level };
-            self.first_load.tick(sizes, debt, now);
+            self.first_load.tick(sizes, level, now);
         }
         let is_holding = self.first_load.holds_export();
         if is_holding != was_holding {
@@ -178,6 +188,8 @@ impl Floods {
         let sends_tables = self.debt.has_first_tables() || self.first_load.is_under_way();
         self.gate = if is_holding {
             Gate::Open
+        } else if self.is_full && self.first_load.wants_sample(now) {
+            Gate::Sample
         } else if sends_tables && level != Level::Unknown {
             Gate::LevelPeers
         } else {
@@ -196,6 +208,7 @@ impl Floods {
                 is_full = self.is_full,
                 ?level,
                 ?gate,
+                most_overrun = self.debt.most_overrun(),
                 "export debt"
             );
         }

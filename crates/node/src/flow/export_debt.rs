@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 /// Export may then fall to half of its speed, and still keep P3.
 const MOST_DEBT: Duration = Duration::from_secs(15);
+/// A [first load](super::first_load) that has overrun that goes on only if export's best rate would send it in this time.
+/// The rest of P3's time is for deciding it.
+const MOST_OVERRUN: Duration = Duration::from_secs(24);
 /// So many routes are allowed whatever has been measured. They take 16 s at 4,000 a second.
 const LEAST_ROOM: usize = 1 << 16;
 /// A tick in which peers lacked fewer routes shows the demand, and not the capacity.
@@ -105,6 +108,8 @@ struct Meter {
     /// That of the peer with the least room but for a quarter, so that one slow standby sets no pace.
     /// None while no peer has a rate.
     worst: Option<Debt>,
+    /// The highest settled rate of that peer. Slow readers often pass for prompt ones, and then lower its rate.
+    best: Rate,
 }
 
 struct Peer {
@@ -189,6 +194,12 @@ impl ExportDebt {
         levels.max().unwrap_or(Level::Low)
     }
 
+    /// How many routes take [`MOST_OVERRUN`] at the best rate that this flood has shown.
+    pub(crate) fn most_overrun(&self) -> usize {
+        let rates = (self.groups.iter()).filter_map(|it| it.best.routes_per_s(it.sessions));
+        (rates.fold(0.0, f64::max) * MOST_OVERRUN.as_secs_f64()) as usize
+    }
+
     pub(crate) fn sessions(&self) -> usize {
         self.groups.iter().map(|meter| meter.sessions).sum()
     }
@@ -232,12 +243,20 @@ impl Meter {
             self.peers.insert(peer.sample.session, peer);
         }
         let prompt = || (self.peers.values()).filter(|peer| !peer.sample.waits_for_peer);
-        let mut debts = Vec::from_iter(prompt().filter_map(|peer| peer.debt(self.sessions)));
-        debts.sort_by(|a, b| a.room().total_cmp(&b.room()));
+        let debts = prompt().filter_map(|peer| Some((peer.debt(self.sessions)?, peer.rate)));
+        let mut debts = Vec::from_iter(debts);
+        debts.sort_by(|a, b| a.0.room().total_cmp(&b.0.room()));
+        let worst = debts.get(debts.len() / 4);
         self.worst = match prompt().next() {
             None => Some(Debt::NONE),
-            Some(_) => debts.get(debts.len() / 4).copied(),
+            Some(_) => worst.map(|&(debt, _)| debt),
         };
+        if let Some(&(debt, rate)) = worst
+            && debt.is_settled
+            && rate.routes_per_s(self.sessions) > self.best.routes_per_s(self.sessions)
+        {
+            self.best = rate;
+        }
     }
 
     fn room(&self) -> usize {
@@ -415,6 +434,23 @@ mod tests {
         assert_eq!(bench.most(), Some(375));
         bench.run(120, [250; 3], false);
         assert!(bench.most() < Some(85));
+    }
+
+    #[test]
+    fn the_best_rate_is_a_settled_one_and_is_shared_with_new_sessions() {
+        let mut bench = Bench::new();
+        let best = |bench: &Bench| {
+            let rate = bench.meter.best.routes_per_s(bench.sessions);
+            rate.map(|it| (it / 1000.0).round() as u64)
+        };
+        bench.run(2, [100_000, 5000, 5000], false);
+        assert_eq!(best(&bench), None);
+        bench.run(8, [100_000, 5000, 5000], false);
+        bench.run(100, [0, 500, 500], false);
+        assert!(bench.most() < Some(300));
+        assert_eq!(best(&bench), Some(100));
+        bench.sessions *= 4;
+        assert_eq!(best(&bench), Some(25));
     }
 
     #[test]

@@ -6,6 +6,10 @@
 //!
 //! It happens once in the life of a Loc-RIB, within seconds of its first route. It lasts only while the number of
 //! paths grows, and for [`LONGEST`] at most (P6). Export is held only while the [debt](super::export_debt) allows (P3).
+//!
+//! The first credit of many sources can name nearly every route before pacing has any effect. The debt is then one
+//! table, and further paths of those routes add nothing to it. So a load that has *overrun* its room is not paced
+//! while it adds few routes, once export has shown a rate at which it could send them all in time.
 
 use std::time::{Duration, Instant};
 
@@ -22,6 +26,10 @@ const LONGEST: Duration = Duration::from_secs(20);
 const LONGEST_DECIDING: Duration = Duration::from_secs(5);
 /// Input without a flood's label is gathered while they grow in every such period.
 const PAUSE: Duration = Duration::from_millis(200);
+/// What is acknowledged in this time owes little to pacing. An overrun may end at half as many routes more.
+const FIRST_CREDIT: Duration = Duration::from_secs(2);
+/// Export then has at most so long to show its rate on whole pages.
+const LONGEST_SAMPLE: Duration = Duration::from_secs(4);
 /// With fewer sessions a node gains little from their sharing. It then delays no change but those of floods.
 const CROWD: usize = 12;
 
@@ -38,6 +46,12 @@ pub(crate) struct Sizes {
     pub(crate) paths: usize,
     /// Its sessions that are sent unicast routes.
     pub(crate) sessions: usize,
+    /// About how many unicast routes all shards have. Unlike the debt it counts none twice.
+    pub(crate) distinct_routes: usize,
+    /// See [`ExportDebt::most_overrun`](super::export_debt::ExportDebt::most_overrun).
+    pub(crate) most_overrun: usize,
+    /// Some node has no room for more, so floods wait.
+    pub(crate) is_full: bool,
 }
 
 #[derive(Default)]
@@ -45,6 +59,7 @@ pub(crate) struct FirstLoad {
     stage: Stage,
     has_crowd: bool,
     holds_export: bool,
+    may_overrun: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,12 +80,14 @@ struct Loading {
     paths: usize,
     grew_at: Instant,
     gathered_until: Instant,
+    /// The distinct routes after [`FIRST_CREDIT`].
+    first_routes: usize,
 }
 
 impl FirstLoad {
     /// The Loc-RIB's routes are older than this node's service, so clients may have had them for long.
     pub(crate) fn skip(&mut self) {
-        (self.stage, self.holds_export) = (Stage::Over, false);
+        (self.stage, self.holds_export, self.may_overrun) = (Stage::Over, false, false);
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -99,6 +116,20 @@ impl FirstLoad {
         self.holds_export
     }
 
+    /// Whether this node has room for all that the shards postpone, whatever its debt.
+    pub(crate) fn may_overrun(&self) -> bool {
+        self.may_overrun
+    }
+
+    /// Whether a round that is full should be decided without waiting for export. Small passes show half its rate.
+    pub(crate) fn wants_sample(&self, now: Instant) -> bool {
+        let ages = FIRST_CREDIT..FIRST_CREDIT + LONGEST_SAMPLE;
+        self.has_crowd
+            && self
+                .gathered_for(now)
+                .is_some_and(|age| ages.contains(&age))
+    }
+
     pub(crate) fn tick(&mut self, sizes: Sizes, debt: Level, now: Instant) {
         self.stage = match self.stage {
             Stage::Empty if sizes.routes + sizes.other_routes > 0 => Stage::FirstRoutes(now),
@@ -115,9 +146,13 @@ impl FirstLoad {
         // Export that has had to begin goes on for a while, as each start scatters the clients' views.
         let most_debt = [Level::Low, Level::High][usize::from(self.holds_export)];
         self.has_crowd = sizes.sessions >= CROWD;
+        self.may_overrun = self.has_crowd
+            && matches!(self.stage, Stage::Loading(load) if load.may_overrun(sizes, now));
         self.holds_export = matches!(self.stage, Stage::Loading(_))
             && self.has_crowd
-            && debt <= most_debt
+            && (debt <= most_debt || self.may_overrun)
+            // Floods that wait for room get none while export is held.
+            && !sizes.is_full
             // The debt counts only unicast routes.
             && sizes.other_routes < LOAD_ROUTES;
     }
@@ -130,7 +165,13 @@ impl Loading {
             paths: sizes.paths,
             grew_at: now,
             gathered_until: now + STAGNATION,
+            first_routes: sizes.distinct_routes,
         }
+    }
+
+    fn may_overrun(&self, sizes: Sizes, now: Instant) -> bool {
+        let most = (self.first_routes + self.first_routes / 2).min(sizes.most_overrun);
+        now >= self.began + FIRST_CREDIT && sizes.distinct_routes < most
     }
 
     /// None once the load has been decided.
@@ -138,6 +179,9 @@ impl Loading {
         if now < self.gathered_until && sizes.paths > self.paths + GROWTH.max(self.paths / GROWTH) {
             (self.paths, self.grew_at) = (sizes.paths, now);
             self.gathered_until = (now + STAGNATION).min(self.began + LONGEST);
+        }
+        if now < self.began + FIRST_CREDIT {
+            self.first_routes = sizes.distinct_routes;
         }
         let goes_on = sizes.has_round || now < self.grew_at + PAUSE;
         (goes_on && now < self.gathered_until + LONGEST_DECIDING).then_some(self)
@@ -156,6 +200,9 @@ mod tests {
         has_round: true,
         paths: 0,
         sessions: CROWD,
+        distinct_routes: 100_000,
+        most_overrun: 0,
+        is_full: false,
     };
 
     /// The ticks of a minute in which export is held.
@@ -193,6 +240,36 @@ mod tests {
     fn no_flood_prolongs_it() {
         assert_eq!(held(|_| (LOADING, Level::Low)).len(), 120);
         assert_eq!(held(|tick| (growing(tick), Level::Low)).len(), 500);
+    }
+
+    /// The ticks in which export is held although its debt is too high.
+    fn held_in_overrun(change: impl Fn(usize, &mut Sizes)) -> Vec<usize> {
+        held(|tick| {
+            let mut sizes = Sizes {
+                most_overrun: 1_000_000,
+                ..growing(tick)
+            };
+            change(tick, &mut sizes);
+            (sizes, Level::Over)
+        })
+    }
+
+    #[test]
+    fn an_overrun_that_only_gains_paths_is_held_and_no_longer_than_any_load() {
+        assert_eq!(held_in_overrun(|_, _| ()), Vec::from_iter(41..501));
+    }
+
+    #[test]
+    fn an_overrun_ends_when_it_gains_many_routes() {
+        let gains = |tick, sizes: &mut Sizes| sizes.distinct_routes = 1000 * tick;
+        assert_eq!(held_in_overrun(gains), Vec::from_iter(41..60));
+    }
+
+    #[test]
+    fn an_overrun_needs_a_crowd_and_the_time_to_send_it_on_every_node() {
+        assert_eq!(held_in_overrun(|_, it| it.sessions = CROWD - 1), [0; 0]);
+        assert_eq!(held_in_overrun(|_, it| it.most_overrun = 99_000), [0; 0]);
+        assert_eq!(held_in_overrun(|_, it| it.is_full = true), [0; 0]);
     }
 
     #[test]

@@ -568,6 +568,15 @@ impl Shards {
         each.iter().sum()
     }
 
+    /// How many unicast routes each shard has that decides.
+    fn unicast_routes_by_shard(&self) -> impl Iterator<Item = usize> {
+        let both = (self.tables.ipv4.shards.iter()).zip(&self.tables.ipv6.shards);
+        both.filter_map(|(ipv4, ipv6)| {
+            let ipv4 = ipv4.as_ref().filter(|it| it.is_deciding())?;
+            Some(ipv4.route_count() + ipv6.as_ref().map_or(0, |it| it.route_count()))
+        })
+    }
+
     /// How many distinct attribute sets its paths have.
     pub fn set_count(&self) -> usize {
         self.store.set_count()

@@ -443,6 +443,10 @@ impl<F: TableFormat> Shard<F> {
             + self.tally.heap_bytes
     }
 
+    pub(super) fn route_count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// About how many routes and paths it has together, by a sample of the routes.
     pub(super) fn rough_size(&self) -> usize {
         let sample = self.entries.iter().take(32);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::IpAddr};
 
 use super::{Lanes, Shards, forward};
-use crate::{SessionId, Weight};
+use crate::{SessionId, ShardId, Weight};
 
 impl Lanes {
     forward! { sum:
@@ -14,6 +14,14 @@ impl Lanes {
 
     forward! { any:
         fn is_crowded();
+    }
+
+    /// About how many unicast routes the shards of all nodes have, decided or not. None if no shard decides here.
+    pub fn cluster_unicast_routes(&self) -> Option<usize> {
+        let counts = self.all.iter().flat_map(Shards::unicast_routes_by_shard);
+        let (shards, routes) =
+            counts.fold((0, 0), |(shards, sum), routes| (shards + 1, sum + routes));
+        (routes * ShardId::all().count()).checked_div(shards)
     }
 
     /// [`Shards::trim`] in each lane.
