@@ -4,7 +4,7 @@
 
 `carrier` had never finished. At fb308426 its cold start took 186 s, and input then waited over 50 s in a burst of 15 s. With a tenth of the prefixes it waited 40 s, so the table's size was not the cause.
 
-**It still misses every target, and no run at full size has a verdict.** Only the lab's fault, bug 830, is mended.
+**It still misses every target.** [The first figures at full size](#at-full-size) came later than the rest of this page, which mended only the lab's fault, bug 830.
 With [a patch](../experiments/carrier-passes.patch), a smaller cluster takes the burst in sooner. The product has its last row, and [another form](slow-readers.md) of the others. The figures and the roofline are with it, unless they say otherwise.
 
 ## What a trace showed
@@ -53,6 +53,22 @@ Seed 83011 has a third more bytes of input. With a load average of 225 it fell b
 
 **Full size**, once, on the 32 vCPUs, which waited 167 s for their host. All input had been taken after 65 s. Clients had read 91 GB by then, and 180 GB after 155 s. The next line of progress was due at 206 s, and did not come, so by then the lab had seen a quiet moment.
 The checker was still judging the cold start when the run was cut off at 300 s. Nodes and lab took 83 GiB. So the time for prompt clients is not known, and no gain is shown for the cold start.
+
+## At full size
+
+One run on 32 vCPUs, of which one was stolen on average, without LTO. It had placement, slow readers' shared steps, lanes and the held first load, and **no limit on [export debt](export-debt.md#a-first-load-that-overruns-its-room)**, which stood in for the overrun.
+
+| phase | prompt clients right after | p50 | p99 | the nodes' cores | GB to peers; between nodes |
+| --- | --- | --- | --- | --- | --- |
+| `cold-start` | 32.5 s | | | 18.3 until then | 119; 69 |
+| `burst` | 25.7 s | 5.1 s | 11.3 s | 18.9 | 38; 7.3 |
+| `death` | 27.4 s | 7.2 s | 13.2 s | 19.5 | 37; 8.0 |
+| `return`, settled after 44 s | 26.8 s | 4.2 s | 11.9 s | 13.5 | 39; 8.9 |
+
+These four were judged and kept every promise, with 7.5 billion advertisements and no lost session. A node took 2.7 GiB. A time limit of 450 s then ended the run in `slower-readers`, so it counts as failed. The scenario's own limit of 280 s is too short.
+
+The bursts are overloaded: input comes at about 60% of the rate. The traced node's prompt clients mostly lacked under 7,000 routes, so the latency is input that waits at its peers.
+A profile of 3 s in `return` was flat, with a fifth of the machine idle. Its largest function was `Decision::list`, with 2.2%.
 
 ## The roofline
 

@@ -54,10 +54,41 @@ With a debt of 15 s, and both at once on those cores, `STALLED=30 TERMS=1000` to
 
 **So no target is shown to be met.** A cluster that needs more than the debt for one table cannot hold it, and then decides and sends routes several times, which makes export slower still.
 
+## A first load that overruns its room
+
+A trace of `carrier` showed that pacing came too late to protect anything. The first credit of 2,500 sessions named 1.27M of the 1.4M prefixes within 1.3 s, with an eighth of the paths.
+The debt was then one table, and stayed so. Yet the other paths, which add nothing to it, came at 0.5 MB/s, and their scattered changes kept export at 30,000 routes a second.
+
+So a first load with a crowd is not paced while two things hold on every node:
+
+- Its distinct routes, counted in the shards, are under 1.5 times what they were after 2 s. A load that was paced from its start thus gains little, and no source can raise the limit later.
+- Export's best settled rate would send them in 24 s. If a node has not shown that, the round is decided without waiting for export, for up to 4 s, so that export gets whole pages.
+
+The hold still ends after 25 s. Each row is one run on 32 vCPUs of a noisy machine, without LTO.
+
+| rule | `carrier`'s cold start |
+| --- | --- |
+| the debt of 15 s | 319 MB of input left after 29 s. On a calm machine it had not finished after 300 s. |
+| an overrun of 25 s, which counted decided and postponed routes apart, with no sample of whole pages | 193 MB left after 34 s. The first sample was 25,000 routes, and nodes' best rates were 34,000 to 58,000 a second. |
+| no limit on the debt, as a bound | The tables were taken in about 7 s and decided by 14. Prompt clients had them after 32.5 s, and all after 138 s, for 119 GB. |
+| **the rule above** | The tables were taken in about 8 s and decided by 13. Prompt clients had them after 38.6 s. The run was ended before the slow readers had finished. |
+
+The must is 25 s. In the last run the first sample sufficed, so **the sample of whole pages has not been needed at full size.**
+
+**The best rate is optimistic.** In that run the nodes showed 101,000 to 280,000 routes a second, and export then managed about 55,000, beside a trickle of changes.
+Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but a cluster that is slower still could break it here.
+We accept that, as the first credit leaves the same debt whenever the sources have no further paths.
+
+We also ran `flood_outruns_export.py` once each with 54 costly clients, on busy cores. One feed of 600,000 routes left its overrun within seconds, was acknowledged after 38 s, and the rest took 4.4 s.
+With 14 feeds of the same 200,000 routes, a node's best rate tripled around the sample, the overrun was allowed, and those times were 19 and 13 s.
+
+`kestrel` is not bound by the debt: the node that we traced was never full in `load`, `withdraw` or `announce`.
+
 ## What is left
 
-- A route counts twice if clients lack it and it is postponed again. The debt should be capped at the number of distinct routes.
-- A sample of small passes shows about half the rate at which whole pages are sent, and the least of all groups and nodes counts. A first load could send a slice of whole pages instead.
+- Outside a first load, a route counts twice if clients lack it and it is postponed again.
+- Slow readers pass for prompt ones until their buffers are full, and again whenever they catch up. Where they are most, the worst quarter's rate is theirs: 4,000 to 20,000 routes a second against 80,000.
+- The first credit of many sessions is not bounded by the room.
 - Clients that have got parts of a table before the hold keep views of their own. A trickle after the hold still voids the cached pages that it touches.
 - The rate is that of the flood's first routes. Later ones can be costlier, and up to two million may have been gathered by then.
 - Each flooding peer still gets 2,000 routes a second, so many together can outrun export.
