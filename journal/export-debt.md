@@ -62,7 +62,7 @@ The debt was then one table, and stayed so. Yet the other paths, which add nothi
 So a first load with a crowd is not paced while two things hold on every node:
 
 - Its distinct routes, counted in the shards, are under 1.5 times what they were after 2 s. A load that was paced from its start thus gains little, and no source can raise the limit later.
-- Export's best settled rate would send them in 24 s. If a node has not shown that, the round is decided without waiting for export, for up to 4 s, so that export gets whole pages.
+- Export's best settled rate would send them in 12 s. If a node has not shown that, the round is decided without waiting for export, for up to 4 s, so that export gets whole pages.
 
 The hold still ends after 25 s. Each row is one run on 32 vCPUs of a noisy machine, without LTO.
 
@@ -71,13 +71,14 @@ The hold still ends after 25 s. Each row is one run on 32 vCPUs of a noisy machi
 | the debt of 15 s | 319 MB of input left after 29 s. On a calm machine it had not finished after 300 s. |
 | an overrun of 25 s, which counted decided and postponed routes apart, with no sample of whole pages | 193 MB left after 34 s. The first sample was 25,000 routes, and nodes' best rates were 34,000 to 58,000 a second. |
 | no limit on the debt, as a bound | The tables were taken in about 7 s and decided by 14. Prompt clients had them after 32.5 s, and all after 138 s, for 119 GB. |
-| **the rule above** | The tables were taken in about 8 s and decided by 13. Prompt clients had them after 38.6 s. The run was ended before the slow readers had finished. |
+| the rule above, with 24 s for 12 | The tables were taken in about 8 s and decided by 13. Prompt clients had them after 38.6 s. The run was ended before the slow readers had finished. |
 
 The must is 25 s. In the last run the first sample sufficed, so **the sample of whole pages has not been needed at full size.**
 
 **The best rate is optimistic.** In that run the nodes showed 101,000 to 280,000 routes a second, and export then managed about 55,000, beside a trickle of changes.
-Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but a cluster that is slower still could break it here.
-We accept that, as the first credit leaves the same debt whenever the sources have no further paths.
+Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but only by luck.
+So the limit is 12 s, which are 24 at the rate that export kept up. That run's slowest node would now have been paced. The runs below also had 24 s.
+What the first credit alone lets in is not bounded by any rate: see [bug 2160](bugs/bug-2160-first-credit-outruns-export.md).
 
 We also ran `flood_outruns_export.py` once each with 54 costly clients, on busy cores. One feed of 600,000 routes left its overrun within seconds, was acknowledged after 38 s, and the rest took 4.4 s.
 With 14 feeds of the same 200,000 routes, a node's best rate tripled around the sample, the overrun was allowed, and those times were 19 and 13 s.

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 /// Export may then fall to half of its speed, and still keep P3.
 const MOST_DEBT: Duration = Duration::from_secs(15);
 /// A [first load](super::first_load) that has overrun that goes on only if export's best rate would send it in this time.
-/// The rest of P3's time is for deciding it.
-const MOST_OVERRUN: Duration = Duration::from_secs(24);
+/// Export has kept up only half of that rate, and the rest of P3's time is for deciding.
+const MOST_OVERRUN: Duration = Duration::from_secs(12);
 /// So many routes are allowed whatever has been measured. They take 16 s at 4,000 a second.
 const LEAST_ROOM: usize = 1 << 16;
 /// A tick in which peers lacked fewer routes shows the demand, and not the capacity.
