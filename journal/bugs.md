@@ -1057,7 +1057,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2100 | [a removed peer got a second slot after a hand-over](bugs/bug-2100-hand-over-splits-a-removed-peer.md) | mended |
 | 2101 | [`--set 'password = x'` kept the space](bugs/bug-2101-set-keeps-a-space-in-a-password.md) | mended |
 | 2120 | [after a hand-over, one peer could hold back all clients](bugs/bug-2120-hand-over-begins-a-first-load.md) | mended |
+| 2121 | [a third feed no longer fitted into the same memory](bugs/bug-2121-third-path-makes-room-for-a-fourth.md) | mended |
 | 2140 | [at a far too low rate, a very long UPDATE outlasts a short hold time](bugs/bug-2140-long-message-at-a-low-rate.md) | **open** |
+| 2160 | [the first credit of thousands of sources can outrun export](bugs/bug-2160-first-credit-outruns-export.md) | **open**, and only inferred |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 [Doubts that were tried](doubts.md) have a page of their own.

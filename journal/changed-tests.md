@@ -524,7 +524,8 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | The simulator's check `signatures` | It excuses a segment that is signed with another key of a chain. Without a chain it is as strict. Peers now drop wrongly signed segments. | None |
 | The simulator's seeds | **Their schedules have shifted,** as nodes now have a wall clock. A quarter of the long seeds draw `classes`, and some draw `keys`. Every second `Change::Configure` carries a plan that ignores the table in force. `converge` also checks counters, and in seeds ages. | None |
 | `config/tests/wording.rs` | One more row, for `link_mbit = 0` | None |
-| `rib`'s tests that make a copy by hand | They write the paths' time into it. | None |
+| `rib`'s tests that make a copy by hand | They use `test_names::copy_of`, which writes the paths' time. No assertion changed. | None |
+| The tests of `flow/first_load.rs` | `Sizes` has three new fields. No assertion changed. | None |
 | `codec/services.rs` | It also asserts that counting by length fields equals the decoder. | None |
 | The planted bugs `trust-unsigned`, `password-from-configuration`, `promote-stale-copy`, `share-across-locations`, `share-whatever-was-held` and `copy-without-eras` | The same bugs on moved lines. They apply, but no run is recorded in which they bit again. | The tester of streams: `promote-stale-copy` plants the same bug, and the two of export were not run. The others have none. |
 | Many others | Only new names, types, fields and arguments: a node's address, `Lanes` for `Shards`, `hashed_slot` for `slot_of`, keys for `password`. | None |

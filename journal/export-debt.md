@@ -73,7 +73,7 @@ The hold still ends after 25 s. Each row is one run on 32 vCPUs of a noisy machi
 | no limit on the debt, as a bound | The tables were taken in about 7 s and decided by 14. Prompt clients had them after 32.5 s, and all after 138 s, for 119 GB. |
 | the rule above, with 24 s for 12 | The tables were taken in about 8 s and decided by 13. Prompt clients had them after 38.6 s. The run was ended before the slow readers had finished. |
 
-The must is 25 s. In the last run the first sample sufficed, so **the sample of whole pages has not been needed at full size.**
+The target is 25 s. In the last run the first sample sufficed, so **the sample of whole pages has not been needed at full size.**
 
 **The best rate is optimistic.** In that run the nodes showed 101,000 to 280,000 routes a second, and export then managed about 55,000, beside a trickle of changes.
 Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but only by luck.
