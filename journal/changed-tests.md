@@ -517,7 +517,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 
 | test | change | second reader |
 | --- | --- | --- |
-| `scripts/tutorial.sh` | In one check of `doctor`, the switch drops only peers' packets of over 1,000 bytes, not all of them. Dropping KEEPALIVEs moved the ingress address in about one run of four, and `doctor` then rightly failed for 20 s of the next check's 30. The script also has three more checks of the web page. | None |
+| `scripts/tutorial.sh` | In one check of `doctor`, the switch drops only peers' packets of over 1,000 bytes, not all of them. Dropping KEEPALIVEs moved the ingress address in about one run of four, and `doctor` then rightly failed for 20 s of the next check's 30. The script also has three more checks of the web page. | The switch's rule: as strict on what that step checks |
 | `only_what_the_ends_agreed_on_resets_a_session` | It asks `Config::changes_terms`, as fingerprints now say only whether a session is signed. Its rows and expectations are the same. | None |
 | `api/tests/current.rs`, `api/tests/stories.rs` | The first goes through the audit layer, and has bodies for the new operations. The second takes a number of writers, and with none draws what it did. | None |
 | `cluster/tests/faults/checker.rs` | "Reborn with a copy in service" no longer applies to a shadow, which drops its slots on purpose. No older test there makes a shadow. | The tester of streams: sound, but the exception covers every mode that does not speak, not only a shadow. |

@@ -27,6 +27,22 @@ Every node took a step of a round whenever it had credit, and all others followe
 
 Neither the lanes nor these steps have been timed by themselves.
 
+## The reference load, before and after
+
+d59bd05d and e74391e0 took three turns each at `kestrel` on 32 calm vCPUs, which waited for their host for 2 to 8 s a run.
+The later commit has these steps, [export debt](export-debt.md), compact paths, counters and the token bucket. Its sixteen nodes have too few threads for lanes.
+
+| | before | after | must |
+| --- | --- | --- | --- |
+| `load`, s | 4.7, 5.0, 4.8 | 5.1, 4.6, 4.5 | 3.5 |
+| `withdraw`, s | 5.9, 5.7, 7.5 | 5.3, 5.3, 5.1 | 3.8 |
+| `announce`, s | 5.0, 4.8, 5.4 | 4.3, 4.6, 4.3 | 2.8 |
+| `burst` p99, ms | 27, 27, 28 | 26, 35, 32 | 22 |
+| `burst-wide` p99, ms | 25, 38, 31 | 29, 25, 26 | 22 |
+| the nodes' processor seconds | 665, 658, 699 | 651, 648, 634 | |
+
+So a flap gained about a tenth, and nothing else moved. Single runs on noisy machines had suggested that bursts and flaps had become slower. Whether bursts now suffer more from noise was not tried in turns.
+
 ## The price
 
 - An attribute set whose routes lie in several lanes is imported, stored and charged once in each.
