@@ -46,6 +46,56 @@ The cause may be the watching, this machine, whose fixed work took 8% longer, or
   `sender` signs and sends frames, and `control` runs Raft. `mi_` is the allocator.
 - What the watching costs was not measured by itself. It is in *rest*, with the simulated peers.
 
+## After placement, export debt and the declared rate
+
+This is 772e86e5, built with LTO, on a like machine whose host took 6 to 7 cores in every phase. [The calm times](lanes.md#the-reference-load-before-and-after) are about half of these.
+The signed sites' run was cut off by our limit of 400 s for both, and left no table. `services` and `carrier` were not run.
+
+Nodes now take a flap's input in 0.9 to 1.5 s, and all finish together. The shares have hardly moved: one worker on each node computes while 8 to 10 cores idle, so [the order of work](#what-to-speed-up-first) stands.
+
+### `kestrel`, seed 681: passed, with 532 s stolen in 114 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | 9.22 s | 0.37 s | 5.96 | 9.21 / 9.22 / 9.22 | 129 | 13.8 / 0.4 / 10.4 / 7.4 | 0.9 / 2.44 |
+| join | 2.70 s | 1.48 s |  | 2.56 / 2.65 / 2.70 | 43 | 15.2 / 4.5 / 6.1 / 6.3 | 24.0 / 0.70 |
+| burst | 342.0 / 1186.8 ms | 2.0 / 31.3 ms | 10.72 | 10.75 / 10.77 / 10.77 | 156 | 14.3 / 3.0 / 7.3 / 7.4 | 13.0 / 1.14 |
+| burst-wide | 120.0 / 429.6 ms | 2.3 / 28.6 ms | 10.01 | 10.03 / 10.03 / 10.04 | 153 | 15.0 / 3.2 / 8.0 / 5.7 | 14.3 / 1.22 |
+| withdraw | 12.49 s | 1.66 s | 0.90 | 12.48 / 12.49 / 12.49 | 162 | 12.8 / 3.5 / 8.1 / 7.5 | 31.5 / 2.14 |
+| announce | 9.27 s | 1.10 s | 1.50 | 9.24 / 9.26 / 9.27 | 115 | 12.2 / 3.0 / 10.0 / 6.8 | 21.0 / 1.55 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| load | worker ×16 | 44 | 4 | 0 | 7 | 0 | 8 | 5 | 18 | 0 | 0 | 0 | 14 | 78 | `8777763667` |
+| load | control ×16 | 5 | 0 | 0 | 5 | 0 | 4 | 5 | 68 | 0 | 0 | 0 | 13 | 51 | `2211110212` |
+| join | worker ×16 | 34 | 10 | 22 | 5 | 0 | 6 | 9 | 4 | 0 | 0 | 0 | 10 | 81 | `6799889997` |
+| burst | worker ×16 | 41 | 7 | 4 | 7 | 0 | 4 | 21 | 4 | 0 | 0 | 0 | 12 | 69 | `8887888888` |
+| burst | control ×16 | 5 | 0 | 0 | 6 | 0 | 3 | 10 | 62 | 0 | 0 | 0 | 14 | 55 | `2222222222` |
+| burst-wide | worker ×16 | 45 | 7 | 5 | 7 | 0 | 4 | 19 | 5 | 0 | 0 | 0 | 9 | 75 | `8988989888` |
+| burst-wide | control ×16 | 6 | 0 | 0 | 5 | 0 | 3 | 8 | 62 | 0 | 0 | 0 | 15 | 58 | `2222221222` |
+| withdraw | worker ×16 | 35 | 8 | 7 | 6 | 0 | 3 | 17 | 12 | 0 | 0 | 0 | 12 | 66 | `4887777877` |
+| withdraw | control ×16 | 4 | 0 | 0 | 4 | 0 | 2 | 8 | 69 | 0 | 0 | 0 | 12 | 40 | `0212211122` |
+| announce | worker ×16 | 34 | 7 | 6 | 6 | 0 | 4 | 14 | 17 | 0 | 0 | 0 | 12 | 69 | `3478777878` |
+| announce | control ×16 | 4 | 0 | 0 | 4 | 0 | 2 | 7 | 73 | 0 | 0 | 0 | 10 | 36 | `0011121121` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| load | n4 | 80 (79) | 97 (69) | 45 (37) | 63 (63) | 4 (5) |
+| join | n2 | 79 (79) | 1514 (1514) |  | 72 (77) | 18 (9) |
+| burst | n11 | 78 (79) | 799 (812) | 235 (5) | 67 (62) | 20 (21) |
+| burst-wide | n14 | 80 (79) | 905 (894) | 4 (7) | 70 (67) | 17 (19) |
+| withdraw | n12 | 77 (79) | 1905 (1974) | 0 (0) | 59 (59) | 17 (17) |
+| announce | n14 | 80 (79) | 1331 (1309) | 0 (0) | 57 (56) | 15 (15) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| load | `rib::loc_rib` 17, `rib::export` 12, `mi_` 10, `rib::decision` 7, `memmove` 6, `alloc` 5, `other` 4, `core` 4 |
+| join | `rib::export` 17, `node::sessions` 16, `memmove` 10, `mi_` 8, `alloc` 6, `core` 6, `other` 4, `tcp::send` 4 |
+| burst | `node::sessions` 12, `rib::export` 11, `mi_` 10, `rib::loc_rib` 8, `alloc` 6, `core` 5, `memmove` 5, `rib::decision` 3 |
+| burst-wide | `rib::export` 11, `node::sessions` 11, `mi_` 10, `rib::loc_rib` 9, `alloc` 6, `memmove` 5, `core` 5, `rib::decision` 4 |
+| withdraw | `rib::export` 15, `node::sessions` 12, `mi_` 10, `rib::loc_rib` 9, `core` 6, `alloc` 6, `memmove` 5, `other` 3 |
+| announce | `rib::export` 14, `node::sessions` 12, `rib::loc_rib` 8, `mi_` 8, `alloc` 6, `memmove` 6, `core` 5, `other` 4 |
+
 ## The tables
 
 ### `kestrel`, seed 674: passed, with 96 s stolen in 92 s on 32 cores
