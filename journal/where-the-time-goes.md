@@ -96,6 +96,23 @@ Nodes now take a flap's input in 0.9 to 1.5 s, and all finish together. The shar
 | withdraw | `rib::export` 15, `node::sessions` 12, `mi_` 10, `rib::loc_rib` 9, `core` 6, `alloc` 6, `memmove` 5, `other` 3 |
 | announce | `rib::export` 14, `node::sessions` 12, `rib::loc_rib` 8, `mi_` 8, `alloc` 6, `memmove` 6, `core` 5, `other` 4 |
 
+### On a calm machine
+
+One run of `make scale` at 772e86e5, which passed, beside its baseline at 65a3ef65. They did not take turns. Latencies are p99.
+
+| part | baseline | now |
+| --- | --- | --- |
+| signed sites: load; join; burst; site-lost | 8.2; 19.8 s; 942; 768 ms | 8.0; 14.5 s; 418; 710 ms |
+| `kestrel-kill` | 46; 62 ms | 42; 63 ms |
+| `rejoin-in-a-crowd`: settled; meanwhile | 15.2 s; 82 ms | 9.9 s; 93 ms |
+| `many-talkers`; `data-centre`'s connect | 20.7; 5.8 s | 17.1; 4.8 s |
+| **`services`:** connect; burst; mass-withdraw; a node | 16.1 s; 43; 181 ms; 2,088 MiB | **18.4 s; 75; 274 ms; 2,241 MiB** |
+
+**`services` has become slower, and sends a quarter more between nodes,** which is just at the limit of `make scale`. A run at 87158b3d agreed (17.4 s; 68; 286 ms). The cause is not traced.
+
+`carrier` ran once there. Its cold start served prompt clients after 26.7 s and all after 133 s, with 2,862 MiB a node. Its burst had a p50 of 2.3 s and a p99 of 6.1 s on 21 cores.
+It ended with a failure after 259 s, probably at our limit of 250; we kept no output after the start of `death`. So it has no verdict.
+
 ## The tables
 
 ### `kestrel`, seed 674: passed, with 96 s stolen in 92 s on 32 cores
