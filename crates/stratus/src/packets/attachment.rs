@@ -26,7 +26,7 @@ pub(super) struct Attachment {
     name: String,
     /// In the order of [`queues::open`]. None may be cloned, as the clone would keep the old socket.
     queues: Vec<Arc<Socket>>,
-    senders: Vec<Arc<Socket>>,
+    sender: Arc<Socket>,
     readers: Mutex<Vec<Reader>>,
     is_moving: AtomicBool,
 }
@@ -39,11 +39,11 @@ struct Reader {
 }
 
 impl Attachment {
-    pub(super) fn new(name: &str, queues: Vec<Arc<Socket>>, senders: Vec<Arc<Socket>>) -> Self {
+    pub(super) fn new(name: &str, queues: Vec<Arc<Socket>>, sender: Arc<Socket>) -> Self {
         Attachment {
             name: name.to_owned(),
             queues,
-            senders,
+            sender,
             readers: Mutex::default(),
             is_moving: AtomicBool::new(false),
         }
@@ -106,11 +106,9 @@ impl Attachment {
             old.push(queue.try_clone()?);
             sys::replace_socket(queue, &new.socket)?;
         }
-        for sender in &self.senders {
-            sys::bind_to_interface(&**sender, interface.index, 0)?;
-            // It would report the old interface's end in place of sending its next frame.
-            sender.take_error()?;
-        }
+        sys::bind_to_interface(&*self.sender, interface.index, 0)?;
+        // It would report the old interface's end in place of sending its next frame.
+        self.sender.take_error()?;
         (self.readers.lock().unwrap().iter()).try_for_each(Reader::register)?;
         Ok(old)
     }
