@@ -2,13 +2,31 @@
 
 ## The problem
 
-With three sites, a lone update crosses between them for 4½ round trips. Half a trip is a proposal's way from the shard's owner to the leader, for the two thirds of the shards that are in another site.
+With three sites, a lone update crossed between them for 4½ round trips. Half a trip was a proposal's way from the shard's owner to the leader, for the two thirds of the shards that were in another site.
 
-## The trial
+## The options
 
-[The patch](../experiments/shards-near-the-leader.patch) has a leader that is 2 ms or more from most nodes prefer its own zone for all shards, while every node is fit. Their standbys stay in the other zones, and the usual moves do the rest.
+| option | gains | why not |
+| --- | --- | --- |
+| **Prefer the leader's zone for all shards** | ½ trip | Chosen. It is placement alone, so no invariant changes. |
+| Standbys send receipts to each other, and the one in the shard's site feeds | ½ | A slot would have three feeders, and a barrier would have to ask them all (I8). Not built. |
+| Encode at the append, and send once the pass is committed and held | ½ | Views would name indexes that may never commit (I2, I4). Not built. |
+| Own a session in the site where its packets arrive | ½ | A slot's peers arrive at every ingress node. |
 
-Six nodes in three sites 20 ms apart, 20 clients, 80,000 paths and 200 updates a second, in turns on four shared vCPUs:
+## What it does
+
+`leader/shard_site.rs` has a leader that is 5 ms or more from most nodes prefer its own zone. Standbys stay in the other zones, and the usual moves do the rest.
+
+- **A cluster without routes moves its shards in one entry,** as nobody has anything to read. The usual moves took 8 s, and would have met the first load.
+- **Otherwise they follow a leader that has lasted a minute** with all nodes well. A rolling restart then moves no shard for the sake of its elections.
+- **Only while memory is ample.** With six nodes, each of two holds half of all paths, where it held a sixth and a standby's sixth. A cluster that was sized for the latter must not close peers.
+  So the forecast must leave those nodes 1.5 GiB below 40% of their route memory, and the shards are spread again when under 1 GiB is left.
+  A share alone would not do: a cold start fills a small node faster than shards move.
+- **No node gets over four times its share.** A leader in a small site leaves the shards spread.
+
+## What it gains and costs
+
+The first trial had six nodes in three sites 20 ms apart, 20 clients, 80,000 paths and 200 updates a second, in turns on four shared vCPUs.
 
 | | spread | in the leader's site |
 | --- | --- | --- |
@@ -16,10 +34,7 @@ Six nodes in three sites 20 ms apart, 20 clients, 80,000 paths and 200 updates a
 | p99, ms | 105, 97 | 89, 90 |
 | around the death of the leader's site, ms | 274, 260 | 309, 282 |
 
-So it gains the expected half trip. That site's death then moves all shards to their standbys, not a third, which cost 20 to 35 ms with this small table.
+[At full size](signed-sites.md#placement-and-the-pool-together) the trickle gained the same 10 ms. The load was no slower, and the fullest node took 20 MiB more.
+**That site's death moves all shards to their standbys, and not a third.** At full size that cost nothing that showed: 380 to 493 ms around the death, against 495 to 535 with spread shards and the old senders.
 
-## Why it is not in the product
-
-- A third of the nodes then hold the owner's paths of all shards and do all the deciding. The full table's load, the burst and that death were not timed with it.
-- The patch asks no forecast whether those nodes have the memory, and a change of the configuration spreads the shards again until the leader's next look.
-- Every election that changes the site moves all shards, and the simulator has not been run with that.
+**Not measured:** separate machines, where two nodes cannot borrow the others' cores. A flood that is bound by deciding may take up to three times as long there.

@@ -33,6 +33,15 @@ impl Settings {
         (self.nodes.iter()).position(|it| it.zone.as_ref() == Some(zone))
     }
 
+    /// None for a node without a zone.
+    pub(crate) fn nodes_in_zone_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let zone = self
+            .zone(node)
+            .and_then(|first| self.nodes[first].zone.as_ref());
+        let is_there = move |it: &&NodeSettings| zone.is_some() && it.zone.as_ref() == zone;
+        (self.nodes.iter().filter(is_there)).map(|it| NodeId::of(&it.name))
+    }
+
     /// The ids of the nodes.
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().map(|it| NodeId::of(&it.name))

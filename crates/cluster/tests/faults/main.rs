@@ -18,6 +18,7 @@ mod partial;
 mod patterns;
 mod read_indexes;
 mod said;
+mod shard_site;
 mod slots;
 mod storm;
 mod suspension;

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use stratus_cluster::{Change, Settings, Ticket};
 
+use crate::shard_site;
 use crate::worker::Health;
 use crate::world::{World, id, ms};
 
@@ -154,6 +155,11 @@ fn blow_over(seed: u64, lay_out: fn(&mut World)) -> World {
     let nodes = [3, 5, 1, 7, 2, 3, 4, 5, 16, 3][seed as usize % 10];
     let mut world = World::running(nodes, seed);
     lay_out(&mut world);
+    blow_through(world, seed, |_| {})
+}
+
+fn blow_through(mut world: World, seed: u64, after_strike: fn(&mut World)) -> World {
+    let nodes = world.machines.len();
     world.load = Some(if seed.is_multiple_of(7) && nodes < 7 {
         100_000
     } else {
@@ -168,6 +174,7 @@ fn blow_over(seed: u64, lay_out: fn(&mut World)) -> World {
     };
     for _ in 0..60 {
         storm.strike();
+        after_strike(&mut storm.world);
         let longest = *[2, 30, 300, 300, 1000, 4000]
             .choose(&mut storm.world.rng)
             .unwrap();
@@ -200,6 +207,22 @@ fn the_cluster_recovers_from_a_storm_over_three_sites() {
     {
         println!("seed {seed}");
         blow_over(seed, crate::witnesses::spread);
+    }
+}
+
+/// Their memory comes and goes, so shards gather and spread. In a third of the seeds no route ever comes.
+#[test]
+fn the_cluster_recovers_from_a_storm_while_shards_follow_the_leader() {
+    for seed in seeds().into_iter().filter(|seed| seed % 5 == 0) {
+        println!("seed {seed}");
+        let mut world = shard_site::empty_sites([3, 6][seed as usize % 2], seed, 20);
+        shard_site::report(&mut world, 8, 0);
+        world.run(ms(1000));
+        world.has_routes = seed % 3 != 0;
+        blow_through(world, seed, |world| {
+            let room_gib = if world.rng.random_bool(0.05) { 1 } else { 8 };
+            shard_site::report(world, room_gib, 0);
+        });
     }
 }
 

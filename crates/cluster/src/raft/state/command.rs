@@ -202,6 +202,8 @@ pub(crate) enum Move {
         vip: usize,
         to: NodeId,
     },
+    /// Prefers the zone of this node for all shards, or spreads them over all nodes.
+    ShardsNear(Option<NodeId>),
     /// The other moves then take the slot there.
     PreferredNode {
         slot: SlotId,

@@ -19,6 +19,9 @@ use crate::map::{Holder, Map, Node, Shard};
 /// The reports may be off by a node's room divided by this.
 const MARGIN: u64 = 32;
 
+/// Up to this share of its room, a node keeps its standby shards and closes no peer.
+const EASY_PERCENT: u64 = 40;
+
 /// The respects in which nodes are graded: the two IP versions, and the role.
 pub(super) const PEERS: [&str; 3] = ["the IPv4 peers", "the IPv6 peers", "the peers"];
 
@@ -55,6 +58,20 @@ impl State {
         before.zip(forecast).is_some_and(|(before, forecast)| {
             (forecast.lack_of_room(&before, &after, &self.reports, Stage::Planned)).is_none()
         })
+    }
+
+    /// The least route memory that a node in the zone of `node` would have to spare, if all shards were there.
+    pub(crate) fn spare_bytes_with_shards_near(&self, node: NodeId) -> u64 {
+        let (mut after, settings) = (Map::clone(&self.map), &self.map.settings);
+        let preferred_nodes = after.preferred_nodes.with_shards_near(Some(node), settings);
+        after.preferred_nodes = Arc::new(preferred_nodes);
+        let peaks = Forecast::of(&after, &self.reports, |_| false).map(|it| it.peaks);
+        let spare = settings.nodes_in_zone_of(node).filter_map(|it| {
+            let room_bytes = self.reports.nodes.get(&it).map_or(0, |it| it.room_bytes);
+            let easy_bytes = room_bytes / 100 * EASY_PERCENT;
+            Some(easy_bytes.saturating_sub(peaks.as_ref()?.get(&it)?.bytes))
+        });
+        spare.min().unwrap_or(u64::MAX)
     }
 }
 

@@ -312,6 +312,7 @@ pub(super) fn make_move(map: &mut Map, planned: Move, index: LogIndex) {
                 *preferred_node = to;
             }
         }
+        Move::ShardsNear(node) => shards::prefer_zone_of(map, node, index),
         Move::Shard { .. } | Move::Vip { .. } | Move::PreferredNode { .. } => {}
     }
 }

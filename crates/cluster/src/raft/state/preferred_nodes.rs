@@ -22,16 +22,27 @@ impl PreferredNodes {
             slots: (0..slots).filter_map(preferred_node_of_slot).collect(),
             standbys: shards.clone(),
             shards,
+            shards_near: None,
         };
         preferred_nodes.under(settings)
     }
 
     /// What becomes of them under another configuration.
     pub(super) fn under(&self, settings: &Settings) -> PreferredNodes {
+        self.with_shards_near(self.shards_near, settings)
+    }
+
+    /// The same with all shards in the zone of `node`, if there is such a node and it has a zone.
+    pub(super) fn with_shards_near(&self, node: Option<NodeId>, settings: &Settings) -> Self {
         let (mut preferred_nodes, ring) = (self.clone(), ring(settings));
+        preferred_nodes.shards_near = node.filter(|&it| settings.zone(it).is_some());
         let all = Vec::from_iter(ring.iter().map(|&(node, _)| node));
         deal(preferred_nodes.slots.iter_mut().collect(), &all);
-        deal(preferred_nodes.shards.iter_mut().collect(), &all);
+        let deciders = match preferred_nodes.shards_near {
+            Some(node) => settings.nodes_in_zone_of(node).collect(),
+            None => all,
+        };
+        deal(preferred_nodes.shards.iter_mut().collect(), &deciders);
         for (at, &(owner, zone)) in ring.iter().enumerate() {
             let others = ring[at + 1..].iter().chain(&ring[..at]);
             let has_zones = others.clone().any(|it| it.1 != zone);

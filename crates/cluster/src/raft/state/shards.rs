@@ -3,9 +3,11 @@
 //! Any node may be given any shard, as the new owner itself sees to it that its inputs are complete
 //! (I7). Standbys and joiners only spare it the read.
 
+use std::sync::Arc;
+
 use ids::{Epoch, LogIndex, NodeId, ShardId};
 
-use super::{Layout, Step};
+use super::{Balance, Layout, Step};
 use crate::map::{Holder, Map, Shard};
 
 /// Begins an epoch without the old owner. The new one keeps what it has been fed.
@@ -24,6 +26,25 @@ pub(super) fn name_standbys(map: &mut Map, since: LogIndex) {
     for (number, shard) in map.shards.iter_mut().enumerate() {
         let node = layout.shard_standby(number, shard.owner);
         shard.standby = node.map(|node| Holder { node, since });
+    }
+}
+
+/// Prefers the zone of `node` for all shards, or no zone. Shards that have nothing to read go there at once.
+pub(super) fn prefer_zone_of(map: &mut Map, node: Option<NodeId>, index: LogIndex) {
+    map.preferred_nodes = Arc::new(map.preferred_nodes.with_shards_near(node, &map.settings));
+    let Some(layout) = Layout::of(map).filter(|_| !map.has_routes()) else {
+        return;
+    };
+    let owners = layout.shard_owners(map, Balance::Even);
+    for (number, (shard, owner)) in map.shards.iter_mut().zip(owners).enumerate() {
+        if shard.owner != owner {
+            give(shard, owner, index);
+        }
+        let standby = layout.shard_standby(number, owner);
+        if shard.standby.map(|it| it.node) != standby {
+            shard.standby = standby.map(|node| Holder { node, since: index });
+        }
+        shard.joiner = None;
     }
 }
 
