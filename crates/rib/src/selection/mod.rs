@@ -6,9 +6,8 @@
 //! could keep a dead route alive.
 //!
 //! Most decisions are *single*: one path, the same for every peer. The others are *ranked*, for
-//! ADD-PATH and optimal route reflection. They hold each path once, and lists that rank some of
-//! them, the best first, each under its path id. The first list is for the reflector's own location,
-//! and for every location that no other list names.
+//! ADD-PATH and optimal route reflection. They hold each path once, and then [`lists`] that rank
+//! some of them for each location.
 //!
 //! A single decision has no payload in it, so that routes which differ only in their labels share
 //! it. The two together are a [`Choice`]. A ranked one has each path's payload after that path.
@@ -18,10 +17,11 @@
 //!
 //! ```text
 //! single: | hash | 0          | version | path |
-//! ranked: | hash | highest id | version | length | (path, length, payload) ... | list ... |
+//! ranked: | hash | highest id | version | length | (path, length, payload) ... | lists |
 //! path:   | role | address | length | attributes |
-//! list:   | count | location ... | count | (path id, offset of the path) ... |
 //! ```
+
+mod lists;
 
 use std::net::IpAddr;
 
@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
+use self::lists::{List, ListWriter};
 use crate::Malformed;
 
 const HASH_LEN: usize = 8;
@@ -112,12 +113,6 @@ impl<'a> Path<'a> {
         })
     }
 }
-
-/// A path id, and the offset of its path.
-type Listed = [u8; 5];
-const ONLY_THE_FIRST: &[Listed] = &[[1, 0, 0, 0, 0]];
-/// Some locations, and their ranking.
-type List<'a> = (&'a [[u8; 4]], &'a [Listed]);
 
 /// The paths chosen for a route. Equal decisions have equal bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,15 +198,15 @@ impl<'a> Decision<'a> {
         location: Option<LocationId>,
     ) -> impl Iterator<Item = (u8, Path<'a>, Reader<'a>)> {
         let (paths, list) = match (self.is_single(), location) {
-            (true, _) => (&self.0[HEADER_LEN..], ONLY_THE_FIRST),
+            (true, _) => (&self.0[HEADER_LEN..], List::ONLY_THE_FIRST),
             (false, None) => (
                 self.0.get(HEADER_LEN + 4..).unwrap_or_default(),
-                ONLY_THE_FIRST,
+                List::ONLY_THE_FIRST,
             ),
             (false, Some(location)) => self.list(location).unwrap_or_default(),
         };
-        list.iter().filter_map(move |&[id, offset @ ..]| {
-            let mut reader = Reader::new(paths.get(u32::from_be_bytes(offset) as usize..)?);
+        list.filter_map(move |(id, offset)| {
+            let mut reader = Reader::new(paths.get(offset..)?);
             Some((id, Path::take(&mut reader)?, reader))
         })
     }
@@ -228,7 +223,8 @@ impl<'a> Decision<'a> {
     pub(crate) fn ranked_paths(self) -> impl Iterator<Item = Path<'a>> {
         let mut reader = Reader::new(self.parts().map_or(&[][..], |(paths, _)| paths));
         std::iter::from_fn(move || {
-            Path::take(&mut reader).filter(|_| read_arrays::<1>(&mut reader).is_some())
+            let (path, payload_len) = (Path::take(&mut reader)?, reader.u8()?);
+            reader.bytes(payload_len.into()).map(|_| path)
         })
     }
 
@@ -249,26 +245,21 @@ impl<'a> Decision<'a> {
 
     /// Equal for locations that have the same list.
     pub(crate) fn list_of(self, location: LocationId) -> usize {
-        self.list(location).map_or(0, |it| it.1.as_ptr().addr())
+        self.list(location).map_or(0, |it| it.1.address())
     }
 
     /// The paths of a ranked decision, and its list for a location.
-    fn list(self, location: LocationId) -> Option<(&'a [u8], &'a [Listed])> {
-        let (paths, mut lists) = self.parts()?;
-        let (_, first) = lists.next()?;
-        let named = lists.find(|(locations, _)| {
-            let wanted = location.0.to_be();
-            locations.iter().any(|&it| u32::from_ne_bytes(it) == wanted)
-        });
-        Some((paths, named.map_or(first, |(_, list)| list)))
+    #[inline]
+    fn list(self, location: LocationId) -> Option<(&'a [u8], List<'a>)> {
+        let (paths, lists) = self.parts()?;
+        Some((paths, List::find(lists, location)?))
     }
 
-    fn parts(self) -> Option<(&'a [u8], impl Iterator<Item = List<'a>>)> {
-        let mut reader = Reader::new(&self.0[HEADER_LEN..]);
-        let len = reader.u32().filter(|_| !self.is_single())?;
-        let paths = reader.bytes(len as usize)?;
-        let list = move || Some((read_arrays(&mut reader)?, read_arrays(&mut reader)?));
-        Some((paths, std::iter::from_fn(list)))
+    /// The paths of a ranked decision, and its lists.
+    #[inline]
+    fn parts(self) -> Option<(&'a [u8], &'a [u8])> {
+        let (len, rest) = self.0[HEADER_LEN..].split_first_chunk()?;
+        (!self.is_single()).then(|| rest.split_at_checked(u32::from_be_bytes(*len) as usize))?
     }
 }
 
@@ -325,12 +316,6 @@ impl<'a, P: Payload> Choice<'a, P> {
     }
 }
 
-#[inline]
-fn read_arrays<'a, const N: usize>(reader: &mut Reader<'a>) -> Option<&'a [[u8; N]]> {
-    let count = reader.u8()?;
-    Some(reader.bytes(usize::from(count) * N)?.as_chunks().0)
-}
-
 /// A path in a ranking that is to be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Pick {
@@ -365,6 +350,7 @@ pub struct DecisionWriter {
     out: Vec<u8>,
     /// The offset of each path that has been written.
     written: Vec<Option<u32>>,
+    lists: ListWriter,
 }
 
 impl DecisionWriter {
@@ -380,6 +366,7 @@ impl DecisionWriter {
     pub(crate) fn renew(&mut self, bug: &guard::Bug) {
         bug.renew(&mut self.out);
         bug.renew(&mut self.written);
+        bug.renew(&mut self.lists);
     }
 
     /// The decision for one path.
@@ -416,10 +403,16 @@ impl DecisionWriter {
         }
         self.out.resize(HEADER_LEN, 0);
         let best_hash = self.write_paths(picks(), path);
-        self.write_list(&[], &own.picks);
+        self.lists.clear();
+        let listed = |pick: &Pick| {
+            let offset = self.written[pick.path].expect("every path has been written");
+            (pick.id, offset)
+        };
+        self.lists.add(&[], own.picks.iter().map(listed));
         for Ranking { locations, picks } in others() {
-            (locations.chunks(u8::MAX.into())).for_each(|some| self.write_list(some, picks));
+            self.lists.add(locations, picks.iter().map(listed));
         }
+        self.lists.write(&mut self.out);
         let hash = self.hasher.hash(&self.out[HASH_LEN..]);
         Choice::of(self.seal(best_hash & RANK_BITS | hash & !RANK_BITS))
     }
@@ -460,19 +453,6 @@ impl DecisionWriter {
         let len = (self.out.len() - start) as u32;
         self.out[start - 4..start].copy_from_slice(&len.to_be_bytes());
         first_hash.unwrap_or(0)
-    }
-
-    fn write_list(&mut self, locations: &[LocationId], picks: &[Pick]) {
-        self.out.push(locations.len() as u8);
-        for LocationId(location) in locations {
-            self.out.extend(location.to_be_bytes());
-        }
-        self.out.push(picks.len() as u8);
-        for pick in picks {
-            let offset = self.written[pick.path].expect("every path has been written");
-            self.out.push(pick.id);
-            self.out.extend(offset.to_be_bytes());
-        }
     }
 
     fn seal(&mut self, hash: u64) -> Decision<'_> {
