@@ -124,13 +124,13 @@ mod tests {
         let (rng, mut writer) = (&mut StdRng::seed_from_u64(1), ListWriter::default());
         for lists in (1..300).step_by(3) {
             let most_offset = [0xffff, 0x1_0010][lists % 2];
-            let mut make = |number| {
+            let make = |number: usize| {
                 let entry = |id| (id, rng.random_range(0xff00..=most_offset));
                 let list = Vec::from_iter((1..=1 + (number % 3) as u8).map(entry));
                 let locations = (0..number.min(2)).map(|_| LocationId(rng.random()));
                 (Vec::from_iter(locations), list)
             };
-            let (all, mut bytes) = (Vec::from_iter((0..lists).map(&mut make)), Vec::new());
+            let (all, mut bytes) = (Vec::from_iter((0..lists).map(make)), Vec::new());
             writer.clear();
             (all.iter()).for_each(|(locations, list)| writer.add(locations, list.iter().copied()));
             writer.write(&mut bytes);
