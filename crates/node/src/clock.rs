@@ -43,7 +43,7 @@ impl Tick {
     }
 }
 
-/// The time of day. It only dates sessions and their input for operators; no protocol depends on it.
+/// The time of day. It only dates sessions, their input and decisions for operators; no protocol depends on it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WallClock(Option<(Duration, Instant)>);
 
@@ -54,8 +54,12 @@ impl WallClock {
 
     /// Seconds since 1970, if the clock has been set.
     pub(crate) fn unix_time_s(&self, now: Instant) -> Option<u64> {
+        Some(self.unix_time_ms(now)? / 1000)
+    }
+
+    pub(crate) fn unix_time_ms(&self, now: Instant) -> Option<u64> {
         let (time, at) = self.0?;
-        Some((time + now.saturating_duration_since(at)).as_secs())
+        Some((time + now.saturating_duration_since(at)).as_millis() as u64)
     }
 
     /// The same as journals keep it, or zero.

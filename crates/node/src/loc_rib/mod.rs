@@ -203,12 +203,13 @@ impl Applying {
             return self.leave(bus);
         };
         let writer = map.shards[rib::roas_and_costs::WRITER_SHARD.index()];
+        let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         self.decisions.push(Entry::Map {
             index: map.version.index(),
             writer: map.tenure(writer.owner).map(|_| writer.epoch),
             has_caches: config.rpki.is_some(),
+            budget_bytes: budget.total_bytes,
         });
-        let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         let view = View {
             me: self.me,
             map,

@@ -11,8 +11,11 @@ use crate::clock::WallClock;
 use crate::sessions::partition::{Clearing, Slots};
 
 impl Worker {
-    /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.
+    /// Tells the worker the time since 1970. It only dates sessions and decisions; nothing else depends on it.
     pub fn set_wall_clock(&mut self, unix_time: Duration, now: Instant) {
+        if let Some(deciding) = &mut self.deciding {
+            deciding.stage.wall_clock = WallClock::new(unix_time, now);
+        }
         if let Some(group) = &mut self.sessions {
             group.stage.wall_clock = WallClock::new(unix_time, now);
         }

@@ -11,7 +11,9 @@ use super::{
     paths::{Candidate, Paths, SourceId, Tally, enough_next_hops},
     store::Store,
 };
-use crate::{Decision, PolicyVersion, family::TableFormat, selection::Choice};
+use crate::{
+    Decision, PolicyVersion, family::TableFormat, route_history::Causes, selection::Choice,
+};
 
 #[derive(Clone, Default)]
 pub(super) struct Entry<F: TableFormat> {
@@ -19,8 +21,7 @@ pub(super) struct Entry<F: TableFormat> {
     pub(super) proposed: Option<Fingerprint>,
     /// What its last decision and the fallbacks of that weigh in the Loc-RIB, by [`weight_of`]. The oldest counts as one.
     pub(super) levels: u8,
-    /// What was last proposed may not be what the shard's version decides. It may lack a location, or some paths.
-    pub(super) is_shallow: bool,
+    pub(super) marks: Marks,
     /// It has changed, and stays at least until it has been decided.
     pub(super) queued: bool,
     /// It lacks the path of a session that is newer than the shard's rules, so no peer may lose it.
@@ -30,6 +31,44 @@ pub(super) struct Entry<F: TableFormat> {
 
 // A VPN route with one path takes nothing else.
 const _: () = assert!(size_of::<Entry<bgp::Opaque>>() <= 56);
+
+/// Whether an entry is shallow, and why it is to be decided again. It has only one byte for both.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Marks(u8);
+
+impl Marks {
+    const SHALLOW: u8 = 1 << Causes::BITS;
+
+    /// What was last proposed may not be what the shard's version decides. It may lack a location, or some paths.
+    #[inline]
+    pub(super) fn is_shallow(self) -> bool {
+        self.0 & Marks::SHALLOW != 0
+    }
+
+    /// Returns whether it was.
+    #[inline]
+    pub(super) fn set_shallow(&mut self, is_shallow: bool) -> bool {
+        let was_shallow = self.is_shallow();
+        self.0 = self.0 & !Marks::SHALLOW | (Marks::SHALLOW * u8::from(is_shallow));
+        was_shallow
+    }
+
+    #[inline]
+    pub(super) fn add_cause(&mut self, cause: Causes) {
+        self.0 |= cause.bits();
+    }
+
+    /// Those since the last call. With a new version, a shallow route is decided again for that too.
+    #[inline]
+    pub(super) fn take_causes(&mut self, is_new_version: bool) -> Causes {
+        if self.is_shallow() && is_new_version {
+            self.add_cause(Causes::CONFIGURATION);
+        }
+        let causes = Causes::from_bits(self.0.into());
+        self.0 &= Marks::SHALLOW;
+        causes
+    }
+}
 
 /// What says which of a route's paths count: its shard's version, and how many paths that chooses.
 pub(super) type Scope = (PolicyVersion, usize);
@@ -87,10 +126,10 @@ impl<F: TableFormat> Entry<F> {
     /// decision from a peer, so only a later barrier proves it. Returns 1 if it was shallow.
     #[inline]
     pub(super) fn deepen(&mut self, is_new_version: bool, dirty_queue: &DirtyQueue<F>) -> usize {
-        if self.is_shallow && is_new_version {
+        if self.marks.is_shallow() && is_new_version {
             self.stamp.renew(true, dirty_queue);
         }
-        std::mem::take(&mut self.is_shallow).into()
+        self.marks.set_shallow(false).into()
     }
 
     #[inline]
@@ -142,6 +181,7 @@ impl<F: TableFormat> Entry<F> {
         let counts = self.has_dead(store, scope);
         store.drop_ended((&mut self.paths, tally), scope.0);
         if counts {
+            self.marks.add_cause(Causes::SESSION_END);
             confirmations.note_input(key, &mut self.stamp, || false, dirty_queue);
         }
         counts

@@ -482,7 +482,9 @@ impl<F: TableFormat> Slice<'_, F> {
             return false;
         }
         let path = self.store.new_path(old.source, &route, set, F::shard(key));
+        self.held.other_cause = Some(crate::route_history::Causes::ROA_OR_COST);
         (self.held).put(&route, (path, set.is_dormant), self.store, self.dirty_queue);
+        self.held.other_cause = None;
         self.store.searched = 0;
         true
     }

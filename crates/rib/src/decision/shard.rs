@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     LogIndex, PolicyVersion, batch::PartWriter, depths::Depths, family::TableFormat,
-    key_map::KeyMap, limits::REVIEWED_PATHS, selection::Choice,
+    key_map::KeyMap, limits::REVIEWED_PATHS, route_history::Causes, selection::Choice,
 };
 
 /// A shard's share of over half a second of 100,000 changes a second.
@@ -71,6 +71,8 @@ pub(super) struct Shard<F: TableFormat> {
     has_lacking: bool,
     /// A decision that may lack a path is neither proven nor provisional, so it reports no more barriers.
     is_mute: bool,
+    /// Why paths are being put or removed, while that is not their peer's doing.
+    pub(super) other_cause: Option<Causes>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -215,7 +217,7 @@ impl<F: TableFormat> Shard<F> {
                 self.confirmations.wait(&key, dirty_queue);
             }
             if is_unreviewed || !is_current || !is_proven {
-                self.shallow += usize::from(!std::mem::replace(&mut entry.is_shallow, true));
+                self.shallow += usize::from(!entry.marks.set_shallow(true));
             } else {
                 entry.stamp.renew(true, dirty_queue);
             }
@@ -267,6 +269,7 @@ impl<F: TableFormat> Shard<F> {
         if counts {
             let (input, paths) = ((key, path.source), (&*store, (self.version, self.depth)));
             entry.note_input(input, paths, &mut self.confirmations, dirty_queue);
+            (entry.marks).add_cause(self.other_cause.unwrap_or(Causes::ANNOUNCEMENT));
         }
         let bucket = || store.bucket::<F>(key, &path);
         (self.postponed).note_input((key, &mut entry.queued), counts, bucket, dirty_queue);
@@ -299,6 +302,7 @@ impl<F: TableFormat> Shard<F> {
         if counts {
             let paths = (&*store, (self.version, self.depth));
             entry.note_input((key, source), paths, &mut self.confirmations, dirty_queue);
+            (entry.marks).add_cause(self.other_cause.unwrap_or(Causes::WITHDRAWAL));
         }
         let path = entry.paths.remove(offset, &mut self.tally);
         if !entry.is_needed() && self.loaded.is_none() {
@@ -497,7 +501,10 @@ impl<F: TableFormat> Shard<F> {
             // A dead path that made it shallow may have been announced again, which queues nothing if it loses.
             let may_differ = entry.drop_dead(key, live, &mut self.confirmations, dirty_queue)
                 || review.thorough
-                || entry.is_shallow;
+                || entry.marks.is_shallow();
+            if !is_deciding {
+                entry.marks.take_causes(false);
+            }
             if may_differ && is_deciding {
                 let paths = &entry.paths;
                 let name = |it: Choice<'_, _>| (Fingerprint::of(it), it.decision.hash());
@@ -512,6 +519,7 @@ impl<F: TableFormat> Shard<F> {
                     best if best.unzip().0 == entry.proposed
                         && !(review.ranked && best.is_some()) =>
                     {
+                        entry.marks.take_causes(false);
                         self.shallow -= entry.deepen(self.is_unconfirmed, dirty_queue);
                     }
                     None => {

@@ -366,6 +366,12 @@ impl Store {
         self.stored[id.index()].source
     }
 
+    /// False only if its hash is another.
+    #[inline]
+    pub(super) fn may_have_hash(&self, id: DecisionId, hash: u64) -> bool {
+        self.stored[id.index()].tag & !FLAGS == part_and_tag(hash).1
+    }
+
     /// Counts a route whose newest decision this is from now on.
     #[inline(always)]
     pub(super) fn enter(&mut self, id: DecisionId, key_bytes: usize) {

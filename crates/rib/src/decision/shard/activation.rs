@@ -118,7 +118,7 @@ impl<F: TableFormat> Shard<F> {
         entry.levels = weight_of(choice.decision);
         // A read shows nothing of the paths that came and went while it ran.
         entry.stamp.renew(false, dirty_queue);
-        entry.is_shallow = is_shallow;
+        entry.marks.set_shallow(is_shallow);
         self.shallow += usize::from(is_shallow);
         if let Some(ids) = rules.ranker.as_ref().and_then(|it| it.path_ids(choice)) {
             self.path_ids.insert(key, ids);

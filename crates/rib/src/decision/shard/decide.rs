@@ -85,9 +85,10 @@ impl<F: TableFormat> Shard<F> {
     fn withdraw(&mut self, key: &F::Key, to: Deciding<'_, F>) {
         let entry = self.entries.get_mut(key).expect("the caller has found it");
         if entry.proposed.is_some() {
-            self.shallow -= usize::from(entry.is_shallow);
+            self.shallow -= usize::from(entry.marks.is_shallow());
             self.path_ids.remove(key);
             to.batch.withdraw(key.clone());
+            (to.batch).note_causes(entry.marks.take_causes(self.is_unconfirmed));
         }
         (self.confirmations).note_confirmation(key, &mut entry.stamp, to.dirty_queue);
         self.forget(key);
@@ -148,9 +149,11 @@ impl<F: TableFormat> Shard<F> {
         entry.queued = false;
         let appears = entry.proposed.is_none();
         entry.propose(choice);
+        let causes = entry.marks.take_causes(self.is_unconfirmed);
         if differs {
             let label = [self.version, self.version.provisional()][usize::from(entry.is_lacking)];
             batch.announce(label, key.clone(), choice);
+            batch.note_causes(causes);
             if appears {
                 batch.note_appearance();
             }
