@@ -104,6 +104,16 @@ impl RouteHistory {
         self.skipped
     }
 
+    /// Whether it has followed the log at this index.
+    pub fn covers(&self, index: LogIndex) -> bool {
+        self.skipped < index && index <= self.followed
+    }
+
+    /// Whether it may have merged or forgotten anything.
+    pub fn has_thinned(&self) -> bool {
+        self.thinned > LogIndex(0)
+    }
+
     /// From this time on, every change is either kept or among the [forgotten](Self::forgotten).
     /// None if it has yet to see a batch.
     pub fn since_ms(&self) -> Option<u64> {

@@ -25,6 +25,20 @@ const BUCKET_BYTES: usize = 2 << 20;
 const MOST_REPEATS: u32 = 32;
 const NAMED_PEERS: usize = 8;
 
+impl Room {
+    fn forgotten_minutes(self) -> usize {
+        (self.older_bytes / 4 / Forgotten::BYTES).min(2 * KEPT_MINUTES)
+    }
+
+    fn kept_bytes(self) -> usize {
+        self.older_bytes - self.forgotten_minutes() * Forgotten::BYTES
+    }
+
+    fn bucket_bytes(self) -> usize {
+        BUCKET_BYTES.min(self.older_bytes / 8)
+    }
+}
+
 /// Changes that have been forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forgotten {
@@ -148,7 +162,8 @@ impl Older {
 
     fn begin_minute(&mut self, number: u64, room: Room) {
         let passed = number.saturating_sub(self.minute.number) as usize;
-        let rate_bytes = room.older_bytes / 4 * 3 / KEPT_MINUTES;
+        let slack_bytes = room.bucket_bytes() + 2 * room.chunk_bytes;
+        let rate_bytes = (room.kept_bytes() - slack_bytes) / KEPT_MINUTES;
         self.spent_bytes = (self.spent_bytes).saturating_sub(passed.saturating_mul(rate_bytes));
         self.forgotten.extend(self.minute.forgotten());
         self.minute = Minute {
@@ -158,8 +173,7 @@ impl Older {
     }
 
     fn choose_peers(&mut self, entry: &Entry<'_>, kept: &mut Vec<IpAddr>, room: Room) {
-        let bucket_bytes = BUCKET_BYTES.min(room.older_bytes / 8);
-        let mut left_bytes = bucket_bytes.saturating_sub(self.spent_bytes);
+        let mut left_bytes = room.bucket_bytes().saturating_sub(self.spent_bytes);
         let rows: usize = entry.peers.iter().map(|it| it.1 as usize).sum();
         let (row_bytes, time_ms) = (entry.bytes.len().div_ceil(rows), entry.occasion.time_ms);
         kept.clear();
@@ -228,10 +242,10 @@ impl Older {
     }
 
     pub(super) fn trim(&mut self, room: Room) {
-        while let Some(chunk) = self.chunks.pop_beyond(room.older_bytes / 8 * 7) {
+        while let Some(chunk) = self.chunks.pop_beyond(room.kept_bytes()) {
             self.trimmed_ms = self.trimmed_ms.max(Some(chunk.last_ms));
         }
-        let most = (room.older_bytes / 8 / Forgotten::BYTES).min(2 * KEPT_MINUTES);
+        let most = room.forgotten_minutes();
         for dropped in (self.forgotten).drain(..self.forgotten.len().saturating_sub(most)) {
             self.trimmed_ms = self.trimmed_ms.max(Some(dropped.until_ms));
         }

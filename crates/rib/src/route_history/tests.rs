@@ -178,7 +178,7 @@ fn a_flap_outlasts_a_day_of_noise_and_is_then_said_to_be_gone() {
     log.flap(1, 1, 2, 1000);
     let mut hours = 0;
     while !log.changes(1).is_empty() {
-        assert!(!log.history().is_trimmed() && hours < 48);
+        assert!(hours < 48 && (hours > 24 || !log.history().is_trimmed()));
         for n in 0..3600 {
             (0..4).for_each(|it| log.set(10 + 4 * n + it, Some(2), &[hours + it as u8; 60]));
             log.commit(1000);
