@@ -2,7 +2,7 @@
 //!
 //! A *round* is one append of decisions. It costs three messages for each follower, and between
 //! sites those of the witnesses too, so small rounds keep their distance. A full round goes at once,
-//! and so does the first after a quiet moment.
+//! and so do the first few after a quiet moment.
 //!
 //! A round does not wait for a commit that is only far away, or a change would cross the log twice.
 //! It does wait for one that is overdue. More appends would only lengthen a stall, and make the logs
@@ -25,6 +25,8 @@ const ROUNDS_PER_PASS: u32 = 3;
 const LONGEST_TICK: Duration = Duration::from_millis(4);
 /// Between sites, so many small rounds may await their commits.
 const ROUNDS_PER_ROUND_TRIP: u32 = 6;
+/// Rounds may be this far ahead of their pace, so that sparse changes which happen to meet wait for nothing.
+const SAVED: Duration = Duration::from_millis(10);
 /// A commit is overdue after so many round trips.
 const OVERDUE_ROUND_TRIPS: u32 = 2;
 
@@ -78,7 +80,8 @@ impl Rounds {
         };
         self.open
             .push_back((last, now + round_trip * OVERDUE_ROUND_TRIPS));
-        self.next = now + self.tick.max(round_trip / ROUNDS_PER_ROUND_TRIP);
+        let paced = self.next.clamp(now.earlier_by(SAVED), now);
+        self.next = paced + self.tick.max(round_trip / ROUNDS_PER_ROUND_TRIP);
     }
 }
 
@@ -105,6 +108,18 @@ mod tests {
         assert_eq!(wait_ms(after_one(&[6], 0), 1), 0);
         assert_eq!(wait_ms(after_one(&[6, 6, 6], 30), 1), 5);
         assert_eq!(wait_ms(after_one(&[6, 6, 6], 30), FULL_ROUND_BYTES), 0);
+    }
+
+    #[test]
+    fn a_quiet_moment_earns_a_few_rounds_at_once_and_no_higher_rate() {
+        let (mut rounds, start) = (Rounds::default(), Moment::default() + MS * 1000);
+        let mut now = start;
+        let times_ms = [0; 6].map(|_| {
+            now = rounds.due(1, now);
+            rounds.note_round(LogIndex(1), MS * 24, now);
+            now.since(start).as_millis()
+        });
+        assert_eq!(times_ms, [0, 0, 0, 2, 6, 10]);
     }
 
     #[test]
