@@ -303,6 +303,46 @@ async function refreshCollectors() {
     [it.address, it.state, it.speaker, number(it.peers), number(it.routes), `${it.lag_s.toFixed(1)} s`, it.last_error]));
 }
 
+// The past of routes
+
+function coverage({ since_ms, begins, forgotten }) {
+  const beginning = {
+    cluster: "with this cluster", node: "when this node joined", budget: "where its budget ends",
+  };
+  const lost = forgotten.length &&
+    `There was no room for ${number(sum(forgotten.map((it) => it.changes)))} changes between ${when(forgotten[0].from_ms)} and ` +
+    `${when(forgotten.at(-1).until_ms)}, so prefixes may have had more.`;
+  return [`The history begins ${beginning[begins]}${since_ms ? `, at ${when(since_ms)}` : ""}.`, lost].filter(Boolean).join(" ");
+}
+
+async function refreshChurn() {
+  const last_s = byId("churn-period").value;
+  const churn = await (await ask(`v1/churn?last_s=${last_s}`)).json();
+  if (last_s !== byId("churn-period").value) return;
+  const peak = (series) => number(Math.round((Math.max(...series) * 60000) / churn.step_ms));
+  const figures = ({ changes, series }) => [number(changes), peak(series), sparkline(series)];
+  const lookUp = (prefix) => Object.assign(element("a", "", prefix), {
+    href: `#${encodeURI(prefix).replaceAll("@", "%40")}`,
+    onclick: () => ([byId("prefix").value, byId("viewer").value] = [prefix, ""], explain(), byId("glass").scrollIntoView({ block: "nearest" })),
+  });
+  byId("churn-total").textContent = `${number(churn.changes)} changes of best path, at most ${peak(churn.series)} a minute`;
+  byId("churn-all").replaceChildren(sparkline(churn.series));
+  const headings = ["Changes", "Peak/min", "Rate"];
+  fill("churn-prefixes", ["Prefix", ...headings], churn.prefixes.map((it) => [lookUp(it.prefix), ...figures(it)]));
+  fill("churn-peers", ["Peer", ...headings], churn.peers.map((it) => [linkTo(it.peer), ...figures(it)]));
+  byId("churn-note").textContent = coverage(churn.coverage);
+}
+
+async function showHistory(prefix) {
+  const past = await (await ask(`v1/history?${new URLSearchParams({ prefix })}`)).json();
+  if (prefix !== byId("prefix").value.trim()) return;
+  fill("history", ["Changed", "Prefix", "Cause", "Was from", "Now from", "Path"], past.changes.reverse().map(({ best, ...it }) => [
+    element("span", "quiet", when(it.time_ms)), it.prefix, it.causes.join(", ").replaceAll("-", " "), it.was_from, best?.from,
+    (best?.as_path ?? "withdrawn") + (it.merged ? ` (the last of ${number(it.merged + 1)} merged changes)` : ""),
+  ]));
+  byId("history-note").textContent = (past.earlier ? `${number(past.earlier)} earlier changes are not listed. ` : "") + coverage(past.coverage);
+}
+
 function verdict({ prefix, to, verdict: { cause, reason } }) {
   const answer = {
     sent: `${prefix} is sent to ${to}`,
@@ -326,6 +366,9 @@ async function explain() {
   // A flowspec rule can have an `@` of its own.
   const parts = (to ? [prefix, to] : [prefix]).map((part) => encodeURI(part).replaceAll("@", "%40"));
   history.replaceState(null, "", `#${parts.join("@")}`);
+  fill("history", [], []);
+  byId("history-note").textContent = "";
+  showHistory(prefix).catch(() => {});
   try {
     const path = to ? `v1/why?${new URLSearchParams({ prefix, to })}` : `v1/explain?${new URLSearchParams({ prefix })}`;
     const answer = await (await ask(path)).json();
@@ -370,6 +413,7 @@ byId("glass").addEventListener("submit", (event) => {
   event.preventDefault();
   explain();
 });
+byId("churn-period").addEventListener("change", quietly(refreshChurn));
 byId("recount").addEventListener("click", countRoutes);
 addEventListener("hashchange", quietly(showPeer));
 if (shownPeer()) {
@@ -381,6 +425,7 @@ if (shownPeer()) {
 every(500, refreshSummary);
 every(1000, quietly(refreshEvents));
 every(2000, quietly(refreshPeers));
+every(3000, quietly(refreshChurn));
 every(2000, quietly(refreshFacts));
 every(2000, quietly(refreshPeer));
 every(2000, quietly(refreshCollectors));

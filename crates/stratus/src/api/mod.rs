@@ -11,6 +11,7 @@ mod bench;
 mod bmp;
 mod configuration;
 mod events;
+mod history;
 pub(crate) mod http;
 mod metrics;
 pub(crate) mod model;
@@ -71,6 +72,9 @@ struct Api {
     previewing: Arc<tokio::sync::Mutex<()>>,
     /// Held while routes are counted for a command, so that many such cost no more than one does.
     counting: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the route history is searched, so that one copy of it is out.
+    searching: Arc<tokio::sync::Mutex<()>>,
+    loan: Arc<Mutex<Option<history::copy::Loan>>>,
     counted: Arc<Mutex<routes::counts::Counted>>,
     reading: Arc<configuration::parsing::Reading>,
     /// The nodes that want to edit the configuration, while this one leads.
@@ -110,6 +114,7 @@ pub(crate) async fn serve(
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
     tokio::spawn(events::spread(api.clone()));
+    tokio::spawn(history::copy::fill_in(api.clone()));
     tokio::spawn(peers::lags::learn_on_return(api.clone()));
     tokio::spawn(configuration::roll_back_when_due(api.clone()));
     tokio::spawn(audit_file::keep_on_disk(api.clone()));
@@ -162,6 +167,8 @@ impl Api {
             copying: Arc::default(),
             previewing: Arc::default(),
             counting: Arc::default(),
+            searching: Arc::default(),
+            loan: Arc::default(),
             counted: Arc::default(),
             reading: Arc::default(),
             writers: Arc::default(),

@@ -4,6 +4,7 @@
 mod answers;
 mod bmp;
 mod counts;
+mod history;
 
 use std::net::{IpAddr, Ipv4Addr};
 
@@ -17,7 +18,7 @@ pub(crate) use control::history::Revision;
 pub(crate) use control::nodes::{Cluster, Node, tolerance};
 pub(crate) use control::revisions::{Confirmation, Proposal, Source};
 
-pub(crate) use self::{answers::*, bmp::*, counts::*};
+pub(crate) use self::{answers::*, bmp::*, counts::*, history::*};
 
 /// Why a request failed.
 #[derive(Serialize, Deserialize, JsonSchema)]

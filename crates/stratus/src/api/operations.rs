@@ -99,6 +99,10 @@ fn operations() -> Vec<Operation> {
             .query::<ExplainQuery>().gives::<Explanation>(),
         op("get /v1/why", "Whether a peer is sent a route, and why not", explain::why)
             .query::<WhyQuery>().gives::<Explanation>(),
+        op("get /v1/history", "Each change of a route's best path, with its time, peer and cause", super::history::list)
+            .query::<HistoryQuery>().gives::<History>(),
+        op("get /v1/churn", "The prefixes and peers with the most changes of best path", super::history::churn)
+            .query::<ChurnQuery>().gives::<Churn>(),
         op("get /v1/policies", "How many routes match each term", counts::hits)
             .query::<HitsQuery>().gives::<PolicyHits>(),
         op("get /v1/rpki", "The RPKI caches, and the ROAs that cover a prefix", rpki_igp::rpki)

@@ -86,6 +86,7 @@ pub(super) enum Question {
     SecondAddress,
     /// When each of these paths was announced.
     Ages(Vec<PathName>),
+    RouteHistory(super::history::copy::Ask),
     /// Whether it is this node's turn to edit the configuration.
     MayEdit(NodeId),
     /// Ends that turn.
@@ -178,6 +179,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, deciding, move |w, _| w.paths(&selection, room)).await
         }
         Question::Ages(paths) => encode_answer(super::routes::ages::answer(handle, paths).await),
+        Question::RouteHistory(ask) => {
+            (super::history::copy::answer(api, ask).await).unwrap_or_default()
+        }
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {
             from,

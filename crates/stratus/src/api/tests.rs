@@ -11,6 +11,7 @@ mod listings;
 mod loss_guard;
 mod peer_edits;
 mod room;
+mod route_history;
 mod showing;
 mod stories;
 mod upgrade;

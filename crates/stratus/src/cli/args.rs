@@ -95,6 +95,8 @@ pub(super) enum Command {
         /// The peer that should have it
         peer: IpAddr,
     },
+    /// List each change of a route's best path, with its time, peer and cause
+    History(super::history::History),
     /// Show what has happened lately to nodes and sessions
     Events {
         /// Go on showing events as they happen
@@ -199,6 +201,8 @@ pub(super) enum Show {
         #[command(flatten)]
         search: Box<Search>,
     },
+    /// The prefixes and peers with the most changes of best path
+    Churn(super::history::Churn),
     /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
     Cluster,
     /// The RPKI caches, and the number of ROAs in use

@@ -7,6 +7,7 @@ mod client;
 mod create;
 mod doctor;
 mod dump;
+mod history;
 mod migrate;
 mod nodes;
 mod outside;
@@ -58,6 +59,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             let call = api.get("/v1/why").query(model::WhyQuery { prefix, to })?;
             wait(call.show(answers::explanation))
         }
+        Command::History(asked) => wait(history::history(api, asked)),
         Command::Events { follow, peer } => {
             let call = api.get("/v1/events").query(EventQuery { follow, peer })?;
             wait(call.show_each(text::event))
@@ -167,6 +169,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Show::Churn(asked) => history::churn(api, asked).await,
         Show::Rpki { prefix } => {
             let call = api
                 .get("/v1/rpki")

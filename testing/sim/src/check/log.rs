@@ -13,6 +13,7 @@ use tracing::debug;
 
 use super::{
     Violation,
+    history::Bests,
     order::{Chosen, Path},
     require,
 };
@@ -26,6 +27,7 @@ struct Generation {
     maps: BTreeMap<MapVersion, Arc<Map>>,
     batches: BTreeMap<LogIndex, (NodeId, MapVersion, Bytes)>,
     table: LocRib,
+    bests: Bests,
 }
 
 pub(super) struct Log {
@@ -49,6 +51,10 @@ impl Log {
             generations: BTreeMap::new(),
             maps: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn bests(&self) -> impl Iterator<Item = (u64, &Bests)> {
+        (self.generations.iter()).map(|(&generation, it)| (generation, &it.bests))
     }
 
     pub(super) fn event(&mut self, node: usize, event: &Event) -> Result<Decided, Violation> {
@@ -85,7 +91,12 @@ impl Log {
     ) -> Result<Decided, Violation> {
         let bad = |what| Violation::new("I3", format!("n{node} has {what} at {index:?}"));
         let map = self.maps.get(&node).ok_or_else(|| bad("no map"))?;
-        let Generation { batches, table, .. } = self.generations.entry(map.generation).or_default();
+        let Generation {
+            batches,
+            table,
+            bests,
+            ..
+        } = self.generations.entry(map.generation).or_default();
         if batches
             .last_key_value()
             .is_some_and(|(&last, _)| last >= index)
@@ -124,6 +135,10 @@ impl Log {
         let chosen = |prefix| locations.map(|location| ranking(prefix, location));
         let touched = touched.into_inner();
         let prefixes = touched.iter().filter_map(|shard| self.prefixes.get(shard));
+        for key in prefixes.clone().flatten().map(|&it| vpn::key(it)) {
+            let best = table.get(key.clone()).and_then(|it| it.best());
+            bests.note(key, index, best);
+        }
         Ok(prefixes.flatten().map(|&p| (p, chosen(p))).collect())
     }
 }

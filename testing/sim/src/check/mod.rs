@@ -20,6 +20,7 @@
 //! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
 //! | `counters` | each session's counters are those of the wire |
 //! | `ages` | each path is as old as its UPDATE |
+//! | `history` | each node's route history is the log's |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
@@ -29,6 +30,7 @@ pub(crate) mod counters;
 mod gap;
 pub(crate) mod health;
 mod hidden;
+pub(crate) mod history;
 pub(crate) mod kept;
 pub(crate) mod links;
 mod log;

@@ -273,6 +273,7 @@ impl Script {
         }
         info!("converged");
         self.world.compare_counters()?;
+        crate::check::history::all_are_right(&self.world)?;
         if self.world.machines.iter().all(|it| it.has_wall_clock) {
             ages::all_are_right(&self.world)?;
         }

@@ -168,6 +168,7 @@ impl Bench {
         tasks.spawn(configuration::roll_back_when_due(api.clone()));
         tasks.spawn(events::watch(api.clone()));
         tasks.spawn(events::spread(api.clone()));
+        tasks.spawn(history::copy::fill_in(api.clone()));
         tasks.spawn(peers::lags::learn_on_return(api.clone()));
         self.machines[n].process = Some(Process {
             member: control::new_member(member, now()),
@@ -380,8 +381,8 @@ impl Bench {
                 let answer =
                     async move { _ = reply.send(questions::answer(&api, &question).await) };
                 other.tasks.spawn(answer);
-                use questions::Question::{DecisionAges, Events};
-                if !matches!(asked, Events { .. } | DecisionAges(_)) {
+                use questions::Question::{DecisionAges, Events, RouteHistory};
+                if !matches!(asked, Events { .. } | DecisionAges(_) | RouteHistory(_)) {
                     self.questions.push((to, asked));
                 }
             }

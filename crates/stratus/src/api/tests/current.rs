@@ -54,6 +54,7 @@ async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
             .replace("{address}", "192.0.2.8")
             .replace("{length}", "30")
             .replace("{name}", "n2"))
+        .replace("/v1/history", "/v1/history?prefix=10.0.0.0/8")
         .replace("/explain", "/explain?prefix=10.0.0.0/8")
         .replace("/why", "/why?prefix=10.0.0.0/8&to=192.0.2.7");
         let node = turn % 3;
