@@ -94,6 +94,8 @@ the_page_works_in_a_browser() {
     await 'RPKI: current, 1 ROAs' cat page.html
     await '>valid</td>' cat page.html
     await '>00:[0-9:]{5}</td><td[^>]*><span[^>]*>[^<]*<span class="quiet">i' cat page.html
+    await '>203.0.113.0/24</td><td[^>]*>announcement</td>' cat page.html
+    await 'id="churn-prefixes".*>203.0.113.0/24</a>.*<polyline.*id="churn-peers"' cat page.html
     load_the_page 203.0.113.9@198.19.0.2
     await '203.0.113.0/24 is not sent to 198.19.0.2: .*not sent its own path' cat page.html
     refused '^$' grep '>best<' page.html

@@ -21,7 +21,7 @@ const KEPT_MINUTES: usize = 24 * 60;
 const MOST_SKEW_MINUTES: u64 = 60;
 /// Half of it holds the end of a peer with 50,000 routes.
 const BUCKET_BYTES: usize = 2 << 20;
-/// A route's further changes in one minute and chunk are merged into the last.
+/// Once an eighth of the bucket is spent, a route's further changes in one minute and chunk are merged into each peer's last.
 const MOST_REPEATS: u32 = 32;
 const NAMED_PEERS: usize = 8;
 
@@ -129,8 +129,8 @@ struct Scratch {
     paths: HashMap<usize, Written, RandomState>,
     kept_peers: Vec<IpAddr>,
     repeats: HashMap<Key, u32, RandomState>,
-    /// The last change of each route that has had too many, as an entry.
-    merged: BTreeMap<Key, (Occasion, IpAddr, Vec<u8>)>,
+    /// Each peer's last change of each route that has had too many, as an entry.
+    merged: BTreeMap<(Key, IpAddr), (Occasion, Vec<u8>)>,
 }
 
 impl Scratch {
@@ -198,8 +198,10 @@ impl Older {
                 return;
             }
             let repeats = scratch.repeats.entry(row.key.clone()).or_default();
-            *repeats += 1;
-            if let Some(merged) = repeats.checked_sub(MOST_REPEATS + 1) {
+            *repeats += u32::from(self.spent_bytes > room.bucket_bytes() / 8);
+            if *repeats > MOST_REPEATS {
+                let name = (row.key.clone(), row.peer());
+                let merged = scratch.merged.get(&name).map_or(0, |it| it.0.merged + 1);
                 let (mut alone, mut bytes) = (EntryWriter::default(), Vec::new());
                 let path = row.new.map(|(peer, attrs)| alone.path(peer, attrs));
                 Scratch::write(&mut alone, &row, path);
@@ -208,8 +210,7 @@ impl Older {
                     ..entry.occasion
                 };
                 alone.finish(occasion, &mut bytes);
-                let last = (occasion, row.peer(), bytes);
-                scratch.merged.insert(row.key, last);
+                scratch.merged.insert(name, (occasion, bytes));
                 return;
             }
             let before = writer.bytes();
@@ -230,7 +231,7 @@ impl Older {
 
     fn keep_merged(&mut self, scratch: &mut Scratch, room: Room) {
         scratch.repeats.clear();
-        for (occasion, peer, bytes) in std::mem::take(&mut scratch.merged).into_values() {
+        for ((_, peer), (occasion, bytes)) in std::mem::take(&mut scratch.merged) {
             self.charge(peer, bytes.len());
             (self.chunks).push(occasion.time_ms, room.chunk_bytes, |out| out.extend(bytes));
         }

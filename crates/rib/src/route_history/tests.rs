@@ -192,17 +192,18 @@ fn a_flap_outlasts_a_day_of_noise_and_is_then_said_to_be_gone() {
 #[test]
 fn a_route_that_flaps_without_end_is_merged_and_still_counted() {
     let mut log = Log::new();
-    log.flap(1, 1, 500, 10);
+    log.flap(3, 1, 50, 10);
+    log.flap(1, 1, 1000, 10);
     log.flap(2, 1, 1, 10);
     let last = log.changes(1).pop().unwrap();
     log.time_ms += HOUR_MS;
     log.flood(2, 200_000, |_, _| {});
     let changes = log.changes(1);
-    assert_eq!((changes.len(), log.changes(2).len()), (33, 2));
-    assert_eq!(changes[32].occasion.merged, 1000 - 33);
-    assert_eq!(changes[32].occasion.index, last.occasion.index);
+    assert_eq!((log.changes(3).len(), log.changes(2).len()), (100, 2));
+    assert!(changes.len() < 600, "{} are kept", changes.len());
+    assert_eq!(changes.last().unwrap().occasion.index, last.occasion.index);
     let (worst, from, series) = whole_day(log.history()).routes.remove(0);
-    assert_eq!((worst, from, series[0]), (key(1), peer(1), 1000));
+    assert_eq!((worst, from, series[0]), (key(1), peer(1), 2000));
 }
 
 #[test]

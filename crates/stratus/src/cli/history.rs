@@ -60,7 +60,7 @@ fn changes(history: &model::History) -> String {
             history.earlier
         );
     }
-    out + &coverage(&history.coverage, "Any of this route are missing here")
+    out + &coverage(&history.coverage, "This route may have had some")
 }
 
 fn change(change: &BestChange) -> Vec<String> {
