@@ -3,7 +3,7 @@
 All administrators shared one token, the history did not say who had made a change, and a drain or a cleared session left no trace of who had asked.
 
 **An author is what the node can verify, and then what the caller claims.** The kernel names the account behind the Unix socket, which under `sudo` is always root, and the token is shared.
-So the command adds a name, which is shown after "for". [The shelved patch](shelved-work.md) has a token for each person, which would make that name verifiable. It was not ported, as its storage predates the cluster's present disk format.
+So the command adds a name, which is shown after "for". [A named token](access.md#named-tokens) is an author that the node can verify.
 
 **The trail is not in the log.** Each entry there would be a new version, sent and parsed whole, and would need a majority with room on its disks.
 But the actions that matter most, `cluster recover` and a rollback on full disks, are taken when there is none. So the node that is asked tells all others

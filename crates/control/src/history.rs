@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::authorship::Edits;
 use crate::splice::Splice;
+use crate::tokens::Tokens;
 
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
@@ -108,6 +109,9 @@ pub struct History {
     former: Vec<(String, NodeAddress)>,
     /// An earlier release drops this, and may have dropped those too.
     has_all_former: bool,
+    /// The API's named tokens. An earlier release drops these.
+    #[serde(skip_serializing_if = "Tokens::is_empty")]
+    pub tokens: Tokens,
     /// Who changed which settings.
     #[serde(skip_serializing_if = "Edits::is_empty")]
     pub edits: Edits,
@@ -207,6 +211,7 @@ impl History {
             repeats: Vec::new(),
             spliced: Vec::new(),
             former: self.former.clone(),
+            tokens: self.tokens.clone(),
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
             held_peers: Some(self.held_peers()),

@@ -14,6 +14,7 @@ pub mod resets;
 pub mod revisions;
 mod rollback;
 mod splice;
+pub mod tokens;
 pub mod writers;
 
 pub use revisions::Running;

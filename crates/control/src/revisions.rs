@@ -192,6 +192,18 @@ impl Running {
         })
     }
 
+    /// The same with other tokens, which its successor then has.
+    pub fn with_tokens(&self, tokens: crate::tokens::Tokens) -> Running {
+        let mut history = self.history.clone();
+        history.tokens = tokens;
+        Running {
+            settings: self.settings.clone(),
+            config: self.config.clone(),
+            history,
+            ..*self
+        }
+    }
+
     /// How long until this configuration is rolled back, if it awaits confirmation.
     ///
     /// The nodes pass its `age` on to each other. Only if all have restarted at once is nothing left

@@ -1,11 +1,13 @@
 //! What the Loc-RIB takes for an Internet table, and for peers that stall.
 //!
-//! `cargo run --release -p stratus-rib --example loc_rib_bench -- CASE`
+//! `cargo run --release -p stratus-rib --example loc_rib_bench -- CASE [history]`
 //!
 //! - `churn`, `flaps`: 100 peers stall one after another, through a minute at 80,000 changes a second, or three flaps.
 //! - `prompt`: the same churn with no stalled peer.
 //! - `moves`: 100,000 prefixes return under another origin while 75 peers are halfway through a backlog.
 //! - `one-origin`: all prefixes have one origin AS.
+//!
+//! With `history`, it keeps the route history too.
 
 mod timing;
 
@@ -192,6 +194,9 @@ fn main() {
         applying: Calls::default(),
         tidying: Calls::default(),
     };
+    if std::env::args().nth(2).is_some_and(|it| it == "history") {
+        bench.table.limit_route_history(128 << 20);
+    }
     bench.apply_all(0..PREFIXES, Some((1, 0)));
     bench.report("load", PREFIXES);
     match &*case {

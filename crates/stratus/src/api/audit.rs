@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tracing::info;
 
+use super::http::access::Holder;
 use super::questions::{DEAD_NODE_TIMEOUT, Question};
 use super::{Api, lock, unix_time};
 
@@ -41,7 +42,7 @@ pub(crate) struct Action {
     pub(crate) time_ms: u64,
     /// Tells actions of one millisecond apart.
     pub(crate) id: u32,
-    /// The account on the node's machine, or a token or key, as in "admin.token at ADDRESS". A name after "for" is the caller's own claim.
+    /// The account on the node's machine, or a token or key, as in "token alice at ADDRESS". A name after "for" is the caller's own claim.
     pub(crate) by: String,
     /// The node that was asked.
     pub(crate) node: String,
@@ -64,9 +65,11 @@ impl Caller {
         Caller::Local(stream.peer_cred().ok().map(|it| it.uid()))
     }
 
-    fn name(self) -> String {
+    fn name(self, holder: Option<&Holder>) -> String {
         match self {
-            Caller::Remote(address) => format!("{} at {address}", super::ADMIN_TOKEN),
+            Caller::Remote(address) => {
+                format!("{} at {address}", holder.map_or("nobody", |it| &it.name))
+            }
             Caller::Local(None) => "a local user".to_owned(),
             Caller::Local(Some(uid)) => {
                 // A directory service is not asked, as it may be out of reach just when routing is.
@@ -146,7 +149,10 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let Some(caller) = caller.filter(|_| !request.method().is_safe()) else {
         return next.run(request).await;
     };
-    let (mut by, author) = (caller.name(), request.headers().get(AUTHOR));
+    let (mut by, author) = (
+        caller.name(request.extensions().get()),
+        request.headers().get(AUTHOR),
+    );
     let author = author.map(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
     by.extend(
         author
@@ -162,10 +168,10 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
         outcome: None,
     };
     let work = async {
-        // Only their handlers can tell whether these are dry runs.
+        // Only their handlers can tell whether these are dry runs, or what they name.
         let path = request.uri().path();
         let edits_peers = path.starts_with("/v1/peers") && request.method() != Method::POST;
-        if path != "/v1/config" && !edits_peers {
+        if !["/v1/config", "/v1/tokens"].contains(&path) && !edits_peers {
             begin(&in_words(request.method().as_str(), request.uri()));
         }
         let response = next.run(request).await;

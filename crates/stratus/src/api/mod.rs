@@ -37,7 +37,8 @@ use tokio::time::Instant;
 pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
-pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use configuration::tokens;
+pub(crate) use http::access::{ADMIN_TOKEN, NAMED_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;
 pub(crate) use questions::encode_for_outside;
@@ -79,6 +80,7 @@ struct Api {
     reading: Arc<configuration::parsing::Reading>,
     /// The nodes that want to edit the configuration, while this one leads.
     writers: Arc<Mutex<control::writers::Writers>>,
+    tokens: Arc<Mutex<tokens::Known>>,
     trail: Arc<audit::Trail>,
     speaking: Arc<Mutex<bmp::Speaking>>,
     relay: crate::outside::Relay,
@@ -121,9 +123,8 @@ pub(crate) async fn serve(
     tokio::spawn(audit::spread(api.clone()));
     bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
-    server
-        .serve(operations::router().route_layer(audit).with_state(api))
-        .await
+    let routes = operations::router().route_layer(audit);
+    (server.serve(routes.with_state(api.clone()), Arc::new(api))).await
 }
 
 async fn answer_others(api: Api, mut questions: mpsc::Receiver<Question>) {
@@ -172,6 +173,7 @@ impl Api {
             counted: Arc::default(),
             reading: Arc::default(),
             writers: Arc::default(),
+            tokens: Arc::default(),
             trail: Arc::default(),
             speaking: Arc::default(),
             relay: Default::default(),
@@ -261,7 +263,7 @@ fn now() -> std::time::Instant {
 /// An answer other than 200.
 #[derive(Debug, thiserror::Error)]
 #[error("{1}")]
-struct Failure(StatusCode, String);
+pub(crate) struct Failure(StatusCode, String);
 
 type Reply<T> = Result<Json<T>, Failure>;
 

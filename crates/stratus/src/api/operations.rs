@@ -21,6 +21,7 @@ use super::routes::{counts, explain, listing, mrt, rpki_igp};
 use super::{Api, Failure, configuration, events, metrics, nodes, peers};
 
 const JSON: &str = "application/json";
+const DESCRIPTION: &str = "/v1/openapi.json";
 
 /// The web page needs nothing but these.
 const PAGE: [(&str, &str, &str); 4] = [
@@ -121,6 +122,12 @@ fn operations() -> Vec<Operation> {
             .gives::<Vec<Revision>>(),
         op("get /v1/audit", "Who has done what, the oldest first", super::audit::list)
             .gives::<Vec<super::Action>>(),
+        op("get /v1/tokens", "The named tokens", super::tokens::list)
+            .gives::<Vec<super::tokens::ListedToken>>(),
+        op("post /v1/tokens", "Make a named token", super::tokens::add)
+            .takes::<super::tokens::TokenRequest>().gives::<super::tokens::NewToken>(),
+        op("delete /v1/tokens/{name}", "Revoke a named token", super::tokens::remove)
+            .gives::<Outcome>(),
         op("post /v1/doctor", "Try what failover depends on", super::nodes::doctor::diagnose)
             .gives::<super::Diagnosis>(),
         op("post /v1/nodes", "Add a node", configuration::edits::add_node)
@@ -146,8 +153,14 @@ pub(super) fn requests() -> impl Iterator<Item = (&'static str, &'static str)> {
     operations().into_iter().map(|it| (it.method, it.path))
 }
 
+/// The same for what the description leaves out.
+#[cfg(test)]
+pub(super) fn files() -> impl Iterator<Item = (&'static str, &'static str)> {
+    (PAGE.iter().map(|it| it.0).chain([DESCRIPTION])).map(|path| ("get", path))
+}
+
 pub(super) fn router() -> Router<Api> {
-    let mut router = Router::new().route("/v1/openapi.json", get(async || Json(openapi())));
+    let mut router = Router::new().route(DESCRIPTION, get(async || Json(openapi())));
     for operation in operations() {
         router = router.route(operation.path, operation.handler);
     }
@@ -241,6 +254,7 @@ impl Operation {
         let (kind, reply) = self.reply;
         let mut description = json!({
             "summary": self.summary,
+            "x-role": self.method.to_uppercase().parse().ok().and_then(|it| super::http::roles::needed_for(&it, self.path)),
             "parameters": self.parameters(schemas),
             "responses": {
                 "200": { "description": "Done", "content": { kind: { "schema": reply(schemas) } } },

@@ -14,6 +14,7 @@ mod room;
 mod route_history;
 mod showing;
 mod stories;
+mod tokens;
 mod upgrade;
 mod waiting;
 

@@ -26,7 +26,7 @@ pub(super) struct Connection {
     #[arg(long, global = true, env = "STRATUS_API", value_name = "ADDRESS:PORT")]
     #[arg(default_value = "127.0.0.1:7180")]
     pub(super) api: SocketAddr,
-    /// For an API that is not on loopback: the folder with ca.pem, and admin.token or reader.token
+    /// For an API that is not on loopback: the folder with ca.pem, and the file token, admin.token or reader.token
     #[arg(long, global = true, env = "STRATUS_CREDENTIALS", value_name = "DIR")]
     pub(super) credentials: Option<PathBuf>,
     /// The node's Unix socket, through which local changes go. By default a node has it beside its
@@ -132,6 +132,9 @@ pub(super) enum Command {
     },
     /// Show who has asked for which change or action, and what came of it
     Audit,
+    /// Make, revoke and list the API's named tokens
+    #[command(subcommand)]
+    Token(super::tokens::Token),
     /// Check what failover depends on: the kernel, the gateways, the switch, and that the VIP can move
     Doctor(super::doctor::Doctor),
     /// Translate the configuration of an FRR, BIRD or Junos reflector, and list what it cannot take. No node is asked

@@ -23,7 +23,7 @@ use super::seen::Seen;
 use crate::api;
 use crate::api::http::socket;
 use crate::api::model::{File, Outcome, Problem, SocketPath};
-use crate::api::{ADMIN_TOKEN, READER_TOKEN};
+use crate::api::{ADMIN_TOKEN, NAMED_TOKEN, READER_TOKEN};
 use crate::terminal::harmless;
 
 type Sender = SendRequest<Full<Bytes>>;
@@ -165,10 +165,10 @@ fn credentials(folder: &Path) -> anyhow::Result<(TlsConnector, String)> {
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);
     let read = |name| std::fs::read_to_string(folder.join(name));
-    let token = read(ADMIN_TOKEN).or_else(|_| read(READER_TOKEN));
+    let token = (read(NAMED_TOKEN).or_else(|_| read(ADMIN_TOKEN))).or_else(|_| read(READER_TOKEN));
     let token = token.with_context(|| {
         let folder = folder.display();
-        format!("cannot read {ADMIN_TOKEN} or {READER_TOKEN} in {folder}")
+        format!("cannot read {NAMED_TOKEN}, {ADMIN_TOKEN} or {READER_TOKEN} in {folder}")
     })?;
     Ok((
         Arc::new(tls.with_no_client_auth()).into(),

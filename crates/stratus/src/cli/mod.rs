@@ -14,6 +14,7 @@ mod outside;
 mod peer_edits;
 mod seen;
 mod text;
+mod tokens;
 mod upgrade;
 
 use std::io::{ErrorKind, Write};
@@ -86,6 +87,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             wait(nodes::wait_until_ready(api, redundant, timeout))
         }
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
+        Command::Token(what) => wait(tokens::token(api, what)),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
         Command::Import(asked) => migrate::import(asked),
         Command::Compare(asked) => wait(migrate::compare(api, asked)),

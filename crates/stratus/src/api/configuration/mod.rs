@@ -12,6 +12,7 @@ pub(super) mod peer_edits;
 pub(super) mod preview;
 pub(super) mod resets;
 pub(super) mod show;
+pub(crate) mod tokens;
 mod turns;
 
 use std::net::IpAddr;

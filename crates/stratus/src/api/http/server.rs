@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tracing::{debug, warn};
 
-use super::access::{Access, guard};
+use super::access::{Access, NamedTokens, Revocation, guard};
 use super::socket;
 use super::unread::{self, Unread};
 use crate::api::Failure;
@@ -120,7 +120,11 @@ impl Server {
         })
     }
 
-    pub(crate) async fn serve(self, routes: Router) -> anyhow::Result<()> {
+    pub(crate) async fn serve(
+        self,
+        routes: Router,
+        named: Arc<dyn NamedTokens>,
+    ) -> anyhow::Result<()> {
         let (path, local) = self.local.unzip();
         let process = format!("{:016x}", rand::random::<u64>());
         let routes = routes
@@ -132,7 +136,7 @@ impl Server {
             (routes
                 .clone()
                 .layer(from_fn_with_state(unread, unread::bound)))
-            .layer(from_fn_with_state(Arc::new(access), guard))
+            .layer(from_fn_with_state((Arc::new(access), named.clone()), guard))
         };
         if let Some(listener) = local {
             listener.set_nonblocking(true)?;
@@ -273,14 +277,17 @@ async fn http(
         .max_buf_size(2 * unread::PIECE_BYTES)
         .keep_alive(false);
     let routes = TowerToHyperService::new(routes);
+    let (revocation, revoked) = Revocation::new();
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(revocation.clone());
         request.extensions_mut().insert(caller);
         request.extensions_mut().insert(standing.clone());
         routes.call(request)
     });
-    Ok(builder
-        .serve_connection(TokioIo::new(stream), service)
-        .await?)
+    tokio::select! {
+        served = builder.serve_connection(TokioIo::new(stream), service) => Ok(served?),
+        Some(()) = revoked => anyhow::bail!("its token has been revoked"),
+    }
 }
 
 #[cfg(test)]
@@ -295,7 +302,7 @@ mod tests {
         let any_port = "127.0.0.1:0".parse().unwrap();
         let server = Server::bind(any_port, &[folder.join("api.sock")], folder, "n0").unwrap();
         let address = server.listener.local_addr().unwrap();
-        tokio::spawn(server.serve(routes));
+        tokio::spawn(server.serve(routes, Arc::new(())));
         address
     }
 

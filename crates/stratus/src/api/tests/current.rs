@@ -22,6 +22,7 @@ async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (Stat
             json!({"source": {"text": bench.status(node).settings.text}, "dry_run": true})
         }
         (_, "/v1/peers") => json!([]),
+        (_, "/v1/tokens") => json!({"name": "alice", "role": "read"}),
         ("put", _) => json!({"group": "g"}),
         _ => json!({"name": "n9", "address": "10.0.0.9:7179"}),
     };
