@@ -89,6 +89,7 @@ pub(crate) fn config(
         rpki: file.rpki.as_ref().map(crate::Rpki::of).transpose()?,
         cluster_id: crate::identity::cluster_id(&file.cluster)?,
         collectors: crate::bmp::collectors(&file.bmp, &router)?,
+        syslog_servers: crate::syslog::servers(&file.syslog)?,
         is_standalone: file.cluster.standalone,
         certificates: certificates.into(),
         timing: timing::timing(&file.cluster)?,

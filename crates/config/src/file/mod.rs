@@ -128,6 +128,8 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) bmp: Vec<CollectorKeys>,
     #[serde(default)]
+    pub(crate) syslog: Vec<crate::syslog::SyslogKeys>,
+    #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]
     pub(crate) igp: Igp,

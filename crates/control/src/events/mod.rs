@@ -5,6 +5,7 @@
 
 mod facts;
 mod log;
+pub mod syslog;
 
 use std::net::IpAddr;
 
@@ -12,11 +13,12 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use facts::Facts;
-pub use log::{EventLog, Position, Progress, Report, Stamp, Transfer, Versions};
+pub use log::{Batch, EventLog, Position, Progress, Report, Stamp, Transfer, Versions};
+pub use node::observe::Severity;
 
 /// Something that happened.
 #[allow(missing_docs)]
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     /// Milliseconds since 1970, by the clock of `node`.
     pub time_ms: u64,
@@ -24,4 +26,6 @@ pub struct Event {
     pub node: String,
     pub peer: Option<IpAddr>,
     pub text: String,
+    #[serde(default)]
+    pub severity: Severity,
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use super::reports::{Effect, RecentEvents, SessionEvent};
+use super::reports::{Effect, RecentEvents, SessionEvent, Severity};
 
 const EVENTS: usize = 8192;
 
@@ -37,17 +37,25 @@ impl EventLog {
                 (now, incident.peer, incident.stage),
                 INCIDENTS,
             );
-            self.note(incident.peer, format!("contained a bug: {incident}"), now);
+            let text = format!("contained a bug: {incident}");
+            self.note(incident.peer, Severity::Error, text, now);
         }
     }
 
-    pub(crate) fn note(&mut self, peer: IpAddr, text: String, now: Instant) -> &mut SessionEvent {
+    pub(crate) fn note(
+        &mut self,
+        peer: IpAddr,
+        severity: Severity,
+        text: String,
+        now: Instant,
+    ) -> &mut SessionEvent {
         self.event_count += 1;
         let event = SessionEvent {
             at: now,
             peer,
             text,
             effect: Effect::None,
+            severity,
         };
         push(&mut self.events, event, EVENTS);
         self.events.back_mut().expect("one was just added")

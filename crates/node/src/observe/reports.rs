@@ -396,6 +396,23 @@ pub struct SessionEvent {
     pub text: String,
     /// What that means for the peer.
     pub effect: Effect,
+    /// How much it matters.
+    pub severity: Severity,
+}
+
+/// How much an event matters. The numbers are syslog's (RFC 5424 section 6.2.1).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Severity {
+    /// A node has failed, or a bug was met.
+    Error = 3,
+    /// A session has failed, or the cluster has less to spare.
+    Warning = 4,
+    /// Something has come up, or has been changed.
+    Notice = 5,
+    /// All else.
+    #[default]
+    Info = 6,
 }
 
 /// What an event means for its peer.

@@ -11,6 +11,7 @@ use rib::LogIndex;
 use super::partition::Output;
 use super::session::{Event, LastState, Session};
 use crate::clock::WallClock;
+use crate::observe::Severity::{Info, Notice, Warning};
 use crate::observe::{Counters, Effect, EventLog, SlotLife};
 
 /// With so many marks, those are dropped that make a lag no more exact than one part in [`PRECISION`].
@@ -61,22 +62,24 @@ impl Recorder {
             Event::Established => {
                 tracing::info!(%peer, "session established");
                 self.counters.sessions_established += 1;
-                log.note(peer, "session established".to_owned(), now).effect = Effect::Up(life);
+                log.note(peer, Notice, "session established".to_owned(), now)
+                    .effect = Effect::Up(life);
             }
             Event::TakenOver => {
                 self.counters.sessions_taken_over += 1;
-                log.note(peer, "session moved here".to_owned(), now).effect = Effect::Up(life);
+                log.note(peer, Info, "session moved here".to_owned(), now)
+                    .effect = Effect::Up(life);
             }
             Event::ConnectionLost(reason) => {
                 tracing::warn!(%peer, "connection lost; its routes stay while it restarts: {reason}");
                 self.counters.sessions_ended += 1;
                 let text = format!("connection lost; its routes stay: {reason}");
-                log.note(peer, text, now).effect = Effect::Restarting(reason);
+                log.note(peer, Warning, text, now).effect = Effect::Restarting(reason);
             }
             Event::LateCause(reason) => {
                 let text = format!("before that reset: {reason}");
                 tracing::warn!(%peer, "{text}");
-                log.note(peer, text, now).effect = Effect::Failed(reason);
+                log.note(peer, Warning, text, now).effect = Effect::Failed(reason);
             }
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)
@@ -89,12 +92,12 @@ impl Recorder {
             }
             Event::BfdUp => {
                 tracing::info!(%peer, "BFD is up");
-                log.note(peer, "BFD is up".to_owned(), now);
+                log.note(peer, Notice, "BFD is up".to_owned(), now);
             }
             Event::BfdDown(reason) => {
                 tracing::warn!(%peer, "BFD is down: {reason}");
                 self.counters.bfd_downs += 1;
-                log.note(peer, format!("BFD is down: {reason}"), now);
+                log.note(peer, Warning, format!("BFD is down: {reason}"), now);
             }
             Event::StaleRoutesExpired => {
                 tracing::warn!(%peer, "no End-of-RIB or End-of-RR came, so the stale routes are dropped");
@@ -107,7 +110,7 @@ impl Recorder {
                     "it has {routes} routes, and nears its `max_prefixes` of {max_prefixes}"
                 );
                 tracing::warn!(%peer, "{text}");
-                log.note(peer, format!("warning: {text}"), now);
+                log.note(peer, Warning, format!("warning: {text}"), now);
             }
             Event::TrustChanged { flood_began: true } => {
                 tracing::warn!(%peer, "its connection is flooded with useless segments, so its packets are policed");
@@ -141,7 +144,8 @@ impl Recorder {
                 _ => (text, Effect::Down(life, reason)),
             }
         };
-        log.note(peer, text, now).effect = effect;
+        let severity = effect.error().map_or(Info, |_| Warning);
+        log.note(peer, severity, text, now).effect = effect;
     }
 
     pub(crate) fn note_change(&mut self, changed: LogIndex, at: Instant) {

@@ -5,14 +5,15 @@
 //! background and again before it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::response::Response;
 use cluster::{Map, NodeId};
-use control::events::{EventLog, Facts, Progress, Report, Stamp, Transfer, Versions};
+use control::events::Severity::{self, Info, Notice, Warning};
+use control::events::{Batch, EventLog, Facts, Progress, Report, Stamp, Transfer, Versions};
 use futures_util::{StreamExt, future::join_all, stream};
 use node::observe::{Effect, RecentEvents};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +32,8 @@ const SPREAD_INTERVAL: Duration = Duration::from_millis(100);
 const COMPARE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a long copy waits for those before it, one of which may be from a node that has died.
 const LONG_COPY_TIMEOUT: Duration = DEAD_NODE_TIMEOUT.saturating_mul(3);
+/// How often the others are asked in a row whether they have a record.
+const ROUNDS_TO_SPREAD: usize = 3;
 
 pub(super) struct Events {
     pub(super) log: EventLog,
@@ -144,8 +147,11 @@ pub(super) async fn watch(api: Api) {
         let (view, me) = (api.glance().await, &api.handle.name);
         if std::mem::replace(&mut was_in_touch, view.is_some()) != was_in_touch {
             let text = match was_in_touch {
-                true => format!("{me} is in touch with a majority"),
-                false => format!("{me} has lost touch with the majority"),
+                true => (Notice, format!("{me} is in touch with a majority")),
+                false => (
+                    Severity::Error,
+                    format!("{me} has lost touch with the majority"),
+                ),
             };
             let event = api.event(now(), None, text, Effect::None);
             lock(&api.events).log.write([event]);
@@ -166,7 +172,7 @@ pub(super) async fn watch(api: Api) {
 }
 
 impl Api {
-    fn me(&self) -> NodeId {
+    pub(super) fn me(&self) -> NodeId {
         NodeId::of(&self.handle.name)
     }
 
@@ -174,7 +180,7 @@ impl Api {
         &self,
         at: std::time::Instant,
         peer: Option<IpAddr>,
-        text: String,
+        (severity, text): (Severity, String),
         effect: Effect,
     ) -> (std::time::Instant, Event, Effect) {
         let event = Event {
@@ -182,6 +188,7 @@ impl Api {
             node: self.handle.name.to_string(),
             peer,
             text,
+            severity,
         };
         (at, event, effect)
     }
@@ -211,9 +218,9 @@ impl Api {
                 let text = match view.map.cluster_mode.speaks() {
                     true => {
                         tracing::warn!(%peer, "session ended: {reason}");
-                        format!("session ended: {reason}")
+                        (Warning, format!("session ended: {reason}"))
                     }
-                    false => "session handed over to another cluster".to_owned(),
+                    false => (Info, "session handed over to another cluster".to_owned()),
                 };
                 let (_, event, _) = self.event(now(), Some(peer), text, Effect::None);
                 log.write_loss(session, event, reason, now());
@@ -239,7 +246,10 @@ impl Api {
             let known = (events.len() as u64).saturating_sub(last.saturating_sub(*taken));
             *taken = last.max(*taken);
             let events = events.into_iter().skip(known as usize);
-            log.write(events.map(|it| self.event(it.at, Some(it.peer), it.text, it.effect)));
+            log.write(
+                events
+                    .map(|it| self.event(it.at, Some(it.peer), (it.severity, it.text), it.effect)),
+            );
         };
         join_all((0..self.handle.workers.len()).map(take)).await;
     }
@@ -294,7 +304,7 @@ impl Api {
 
     /// A line for one reader, which is no part of the log.
     fn remark(&self, text: String) -> Event {
-        self.event(now(), None, text, Effect::None).1
+        self.event(now(), None, (Info, text), Effect::None).1
     }
 
     fn warn_of(&self, silent: &str) -> Event {
@@ -306,6 +316,31 @@ impl Api {
     /// Fetches all that has happened until now, but for what nodes have that do not answer.
     pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<(), Failure> {
         self.catch_up_within(map, POLL_INTERVAL).await.map(drop)
+    }
+
+    /// The next events for a syslog server, once any later leader would find their numbers. None unless this node leads.
+    pub(super) async fn number_events(&self, server: SocketAddr) -> Option<Arc<Batch>> {
+        let leading = async || {
+            let view = self.view().await.ok()?;
+            (view.status.leader == Some(self.me())).then_some(view.map)
+        };
+        let map = leading().await?;
+        let others_needed = (map.nodes.len() / 2).min(map.in_service().count().saturating_sub(1));
+        let poll = self.catch_up_within(&map, POLL_INTERVAL).await.ok()?;
+        (poll.answers.len() >= others_needed).then_some(())?;
+        let text = "some events may be missing here, as this server was not reached in time";
+        let (_, gap, _) = self.event(now(), None, (Warning, text.to_owned()), Effect::None);
+        let (batch, stamp) = lock(&self.events).log.next_batch(server, gap, now())?;
+        // A node that is asked learns what it lacks, and fetches that.
+        for _ in 0..ROUNDS_TO_SPREAD {
+            self.catch_up_on_events(&map).await.ok()?;
+            let has_it = |it: &&Other| it.had.as_ref().is_some_and(|it| stamp.is_within(&it.0));
+            if lock(&self.events).others.values().filter(has_it).count() >= others_needed {
+                return leading().await.map(|_| batch);
+            }
+            sleep(crate::handle::STATUS_POLL).await;
+        }
+        None
     }
 
     /// The stamp up to which events can be told in order. Each node's come by a way of their own, so

@@ -20,6 +20,7 @@ mod operations;
 mod peers;
 mod questions;
 pub(crate) mod routes;
+mod syslog;
 #[cfg(test)]
 mod tests;
 
@@ -121,6 +122,7 @@ pub(crate) async fn serve(
     tokio::spawn(configuration::roll_back_when_due(api.clone()));
     tokio::spawn(audit_file::keep_on_disk(api.clone()));
     tokio::spawn(audit::spread(api.clone()));
+    syslog::start(&api);
     bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
     let routes = operations::router().route_layer(audit);

@@ -10,6 +10,7 @@
 mod flaps;
 mod kept;
 mod recent;
+mod streams;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use super::{Event, Facts};
 use flaps::{Counts, FLAP_RECORDS, Flaps};
 use kept::Kept;
+pub use streams::Batch;
+use streams::Streams;
 
 const CLUSTER_EVENTS: usize = 100;
 const SESSION_EVENTS: usize = 8192;
@@ -55,6 +58,7 @@ pub struct EventLog {
     last_states: Newest<(IpAddr, SlotLife)>,
     last_flaps: Flaps,
     facts: Option<Arc<Record>>,
+    streams: Streams,
     kept: Kept,
     versions: OnceCell<Versions>,
 }
@@ -80,6 +84,7 @@ enum Body {
     Event(Event, Effect),
     /// How far the cluster's events have been told, for the next leader to go on from.
     Facts(Arc<Facts>),
+    Batch(Arc<Batch>),
 }
 
 /// The records that another node lacks, or the first of them.
@@ -155,7 +160,7 @@ impl Record {
     fn event(&self) -> Option<(&Event, &Effect)> {
         match &self.body {
             Body::Event(event, effect) => Some((event, effect)),
-            Body::Facts(_) => None,
+            Body::Facts(_) | Body::Batch(_) => None,
         }
     }
 
@@ -185,6 +190,7 @@ impl EventLog {
             last_states: Newest::new(),
             last_flaps: Flaps(Newest::new()),
             facts: None,
+            streams: Streams::default(),
             kept: Kept::default(),
             versions: OnceCell::new(),
         }
@@ -256,6 +262,9 @@ impl EventLog {
 
     fn add(&mut self, record: Arc<Record>) {
         self.versions.take();
+        if let Body::Batch(batch) = &record.body {
+            return self.streams.offer(batch, &record, &mut self.kept);
+        }
         let Some((event, effect)) = record.event() else {
             if self.facts.as_ref().is_none_or(|it| it.stamp < record.stamp) {
                 let old = self.facts.replace(self.kept.hold(&record));
@@ -309,7 +318,8 @@ impl EventLog {
             .values()
             .chain(self.last_abandoned.0.values())
             .chain(self.last_states.0.values())
-            .chain(self.last_flaps.0.0.values());
+            .chain(self.last_flaps.0.0.values())
+            .chain(self.streams.0.values());
         lists.map(|(_, it)| it).chain(last).chain(&self.facts)
     }
 
@@ -460,7 +470,7 @@ impl EventLog {
     pub fn facts(&self) -> Option<Arc<Facts>> {
         match &self.facts.as_ref()?.body {
             Body::Facts(facts) => Some(facts.clone()),
-            Body::Event(..) => None,
+            Body::Event(..) | Body::Batch(_) => None,
         }
     }
 }

@@ -13,7 +13,7 @@ thread_local! {
     static NOW: Cell<Instant> = Cell::new(Instant:: now());
 }
 
-fn now() -> Instant {
+pub(super) fn now() -> Instant {
     NOW.get()
 }
 
@@ -40,6 +40,7 @@ pub(super) fn write(
             node: "n0".into(),
             peer,
             text: text.into(),
+            ..Event::default()
         };
         (now(), event, Effect::Down(SlotLife::default(), text.into()))
     };
@@ -229,6 +230,7 @@ fn a_loss_is_told_before_the_session_that_has_followed_it() {
         node: "n0".into(),
         peer: Some(peer(1)),
         text: text.into(),
+        ..Event::default()
     };
     for (life, text) in [(old, "first"), (new, "second")] {
         log.write([(now(), event(text), Effect::Up(life))]);

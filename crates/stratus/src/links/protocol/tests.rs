@@ -13,11 +13,12 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 20] = [
+const SOURCES: [&str; 21] = [
     "bgp/src",
     "bmp/src/followed.rs",
     "bmp/src/peer.rs",
     "stratus/src/api/bmp",
+    "stratus/src/api/history/copy.rs",
     "stratus/src/outside",
     "cluster/src",
     "ids/src",
@@ -108,6 +109,7 @@ fn samples() -> String {
         node: "n0".to_owned(),
         peer: Some(source),
         text: "moved".to_owned(),
+        severity: Default::default(),
     };
     let config = Config::parse(CONFIGURATION).unwrap();
     format!(
