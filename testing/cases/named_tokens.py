@@ -9,7 +9,7 @@ def check():
     authority = f"{cluster.certs}/ca.pem"
 
     def folder(name, token):
-        os.makedirs(path := f"{cluster.folder}/{name}")
+        os.makedirs(path := f"{cluster.folder}/client-{name}")
         shutil.copy(authority, path)
         write(f"{path}/token", token + "\n")
         return path

@@ -58,10 +58,11 @@ impl Marks {
         self.0 |= cause.bits();
     }
 
-    /// Those since the last call. With a new version, a shallow route is decided again for that too.
+    /// Those since the last call. If the shard's last review was for a new version, that accounts for a route
+    /// which is shallow, or has had no input.
     #[inline]
     pub(super) fn take_causes(&mut self, is_new_version: bool) -> Causes {
-        if self.is_shallow() && is_new_version {
+        if is_new_version && (self.is_shallow() || self.0 == 0) {
             self.add_cause(Causes::CONFIGURATION);
         }
         let causes = Causes::from_bits(self.0.into());

@@ -61,6 +61,8 @@ pub(super) struct Shard<F: TableFormat> {
     stated: Depths,
     /// The log does not say yet that all its decisions hold under its version.
     is_unconfirmed: bool,
+    /// It last began to decide under a new version, and not merely as a new owner.
+    began_with_a_change: bool,
     /// How many of its entries are shallow.
     shallow: usize,
     /// It has been given a new version without a read, and [`Shard::switch`] has yet to follow.
@@ -191,6 +193,7 @@ impl<F: TableFormat> Shard<F> {
     ) -> bool {
         assert!(self.has_loaded_all(), "a cut begins with loading all");
         (self.is_switching, self.is_unconfirmed) = (false, true);
+        self.began_with_a_change = true;
         if is_comparing {
             self.phase = Phase::Unreviewed;
         }

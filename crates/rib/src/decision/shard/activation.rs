@@ -33,6 +33,7 @@ impl<F: TableFormat> Shard<F> {
         let ranker = rules.ranker.as_ref();
         let stated = table.depths_of(shard);
         self.is_unconfirmed = table.versions().latest(shard) < rules.id;
+        self.began_with_a_change = self.is_unconfirmed;
         let are_shallow = self.is_unconfirmed || rules.depths.common(stated) != rules.depths;
         self.stated = stated.clone();
         self.loaded = Some(KeyMap::default());

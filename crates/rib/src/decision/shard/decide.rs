@@ -88,7 +88,7 @@ impl<F: TableFormat> Shard<F> {
             self.shallow -= usize::from(entry.marks.is_shallow());
             self.path_ids.remove(key);
             to.batch.withdraw(key.clone());
-            (to.batch).note_causes(entry.marks.take_causes(self.is_unconfirmed));
+            (to.batch).note_causes(entry.marks.take_causes(self.began_with_a_change));
         }
         (self.confirmations).note_confirmation(key, &mut entry.stamp, to.dirty_queue);
         self.forget(key);
@@ -149,7 +149,7 @@ impl<F: TableFormat> Shard<F> {
         entry.queued = false;
         let appears = entry.proposed.is_none();
         entry.propose(choice);
-        let causes = entry.marks.take_causes(self.is_unconfirmed);
+        let causes = entry.marks.take_causes(self.began_with_a_change);
         if differs {
             let label = [self.version, self.version.provisional()][usize::from(entry.is_lacking)];
             batch.announce(label, key.clone(), choice);
