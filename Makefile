@@ -1,6 +1,6 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: audit bench build cases deb demo fuzz image scale test
+.PHONY: audit bench build cases deb demo fuzz guest image scale test
 
 # The outside check, as root. PARTS names some of its parts; all of them take about 25 minutes.
 audit:
@@ -38,6 +38,15 @@ SECONDS ?= 120
 fuzz:
 	@scripts/need.sh fuzz
 	scripts/fuzz.sh $(SECONDS)
+
+# TCP-AO against Linux in QEMU, as root. The first run builds a kernel and GoBGP, in about 15 processor minutes.
+guest:
+	@scripts/need.sh guest
+	@$(MAKE) --no-print-directory build
+	mkdir -p target/guest
+	testing/guest/kernel.sh target/guest/bzImage
+	for it in gobgp gobgpd; do GOBIN=$(CURDIR)/target/guest go install github.com/osrg/gobgp/v4/cmd/$$it@v4.13.0; done
+	PATH=$(CURDIR)/target/release:$$PATH:/usr/sbin:/sbin testing/guest/tcp_ao.py target/guest
 
 # Builds the container image, and runs it under Kubernetes' control plane, as root.
 image:

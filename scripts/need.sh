@@ -3,7 +3,7 @@
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
 
-# Each is a program, and the Debian package that has it.
+# Each is a program or a file, and the Debian package that has it.
 needs="cc:build-essential ip:iproute2 nft:nftables"
 if [ "$1" = test ]; then
     needs="$needs bgpdump:bgpdump curl:curl jq:jq patch:patch promtool:prometheus socat:socat sysctl:procps"
@@ -15,6 +15,10 @@ elif [ "$1" = cases ]; then
     needs="$needs bird:bird2 go:golang-go python3:python3"
 elif [ "$1" = fuzz ]; then
     needs="$needs c++:build-essential"
+elif [ "$1" = guest ]; then
+    needs="$needs bc:bc bison:bison busybox:busybox-static cpio:cpio flex:flex go:golang-go python3:python3 sysctl:procps"
+    needs="$needs qemu-system-x86_64:qemu-system-x86 xz:xz-utils /usr/include/libelf.h:libelf-dev"
+    needs="$needs /usr/src/linux-source-6.12.tar.xz:linux-source-6.12"
 elif [ "$1" = image ]; then
     needs="$needs bird:bird2 buildah:buildah curl:curl debootstrap:debootstrap dnsmasq:dnsmasq-base openssl:openssl"
     needs="$needs python3:python3 sysctl:procps"
@@ -51,7 +55,7 @@ fi
 
 missing=
 for need in $needs; do
-    command -v "${need%%:*}" >/dev/null || missing="$missing ${need#*:}"
+    command -v "${need%%:*}" >/dev/null || [ -f "/${need%%:*}" ] || missing="$missing ${need#*:}"
 done
 [ -n "$missing" ] || exit 0
 

@@ -1,10 +1,12 @@
 //! The keys with which sessions are signed.
 //!
-//! A session uses one key at a time, and accepts every key of its chain. A `password` is a chain of one.
+//! A session uses one key at a time, and accepts every key of its chain that is of the same kind, TCP-MD5
+//! or TCP-AO. A `password` is a chain of one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ao::MasterKey;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Checked, require, resolve};
@@ -19,19 +21,39 @@ const MOST_KEYS: usize = 3;
 pub enum Key {
     /// RFC 2385.
     Md5(Arc<[u8]>),
+    /// RFC 5925.
+    Ao(Arc<MasterKey>),
 }
 
 impl Key {
-    /// The secret, for signing with.
-    pub fn secret(&self) -> &Arc<[u8]> {
-        let Key::Md5(secret) = self;
-        secret
+    /// Its secret, if it is for TCP-MD5.
+    pub fn md5(&self) -> Option<&Arc<[u8]>> {
+        match self {
+            Key::Md5(secret) => Some(secret),
+            Key::Ao(_) => None,
+        }
+    }
+
+    /// Its parts, if it is for TCP-AO.
+    pub fn ao(&self) -> Option<&Arc<MasterKey>> {
+        match self {
+            Key::Md5(_) => None,
+            Key::Ao(key) => Some(key),
+        }
+    }
+
+    /// Whether one connection can change between the two.
+    pub fn is_like(&self, other: &Key) -> bool {
+        self.ao().is_some() == other.ao().is_some()
     }
 }
 
 impl AsRef<[u8]> for Key {
     fn as_ref(&self) -> &[u8] {
-        self.secret()
+        match self {
+            Key::Md5(secret) => secret,
+            Key::Ao(key) => &key.secret,
+        }
     }
 }
 
@@ -51,7 +73,7 @@ pub struct KeyChain {
 }
 
 impl KeyChain {
-    /// The preferred first, with which we open a connection.
+    /// The preferred first, with which we open a connection, and which TCP-AO asks the peer for.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = &Key> + Clone {
         self.keys.iter().map(|it| &it.1)
     }
@@ -90,7 +112,15 @@ fn chain(name: &At<String>, written: &file::KeyChain) -> Checked<KeyChain> {
         check_password(key.password.as_ref(), key.password_file.as_ref())?;
         let password = (key.password.as_deref())
             .ok_or_else(|| word.mistake("this key has no password", remedy))?;
-        keys.push((id, md5(password)));
+        let new = of_chain(id, key, password)?;
+        let shares_an_id = |(_, other): &(u8, Key)| {
+            (other.ao().zip(new.ao()))
+                .is_some_and(|(a, b)| a.send_id == b.send_id || a.receive_id == b.receive_id)
+        };
+        let problem = "another key of the chain has the same `send_id` or `receive_id`";
+        let remedy = "a segment names its key by that id, so give each key its own";
+        require(!keys.iter().any(shares_an_id), word, problem, remedy)?;
+        keys.push((id, new));
     }
     let problem = format!("a key chain has 1 to {MOST_KEYS} keys");
     let remedy = "list the keys that peers use now, and the next one";
@@ -110,6 +140,26 @@ fn chain(name: &At<String>, written: &file::KeyChain) -> Checked<KeyChain> {
         name: Some(name.to_string()),
         keys,
     })
+}
+
+fn of_chain(id: u8, key: &file::Key, password: &Secret) -> Checked<Key> {
+    let Some(algorithm) = key.algorithm else {
+        let remedy = "add its `algorithm`, such as \"hmac-sha-1-96\"";
+        let problem = "only a TCP-AO key has this";
+        let of_id = [&key.send_id, &key.receive_id].into_iter().flatten().next();
+        return match (of_id, &key.include_options) {
+            (Some(id), _) => Err(id.mistake(problem, remedy)),
+            (_, Some(flag)) => Err(flag.mistake(problem, remedy)),
+            _ => Ok(md5(password)),
+        };
+    };
+    Ok(Key::Ao(Arc::new(MasterKey {
+        algorithm,
+        send_id: key.send_id.as_deref().map_or(id, |it| *it),
+        receive_id: key.receive_id.as_deref().map_or(id, |it| *it),
+        covers_options: key.include_options.as_deref().is_none_or(|it| *it),
+        secret: password.as_bytes().into(),
+    })))
 }
 
 fn md5(password: &Secret) -> Key {

@@ -42,7 +42,7 @@ fn secrets(config: &Config) -> Vec<String> {
         .as_ref()
         .unwrap()
         .keys();
-    Vec::from_iter(keys.map(|it| String::from_utf8_lossy(it.secret()).into()))
+    Vec::from_iter(keys.map(|it| String::from_utf8_lossy(it.as_ref()).into()))
 }
 
 #[test]
@@ -168,4 +168,53 @@ fn a_key_can_be_read_from_a_file_or_stay_hidden() {
     let renumbered = sent.text().replace("key.1", "key.3");
     let error = old.fill_in_secrets(&renumbered).unwrap_err().to_string();
     assert!(error.contains("key 3 of [key_chain.c] has none"), "{error}");
+}
+
+const AO: &str = "key.1 = { password = 'hunter-a', algorithm = 'hmac-sha-1-96'";
+
+#[test]
+fn a_tcp_ao_key_is_another_if_any_of_its_parts_is() {
+    let old = with_chain(&format!("{AO} }}")).unwrap();
+    for (new, resets) in [
+        (
+            format!("{AO}, send_id = 1, receive_id = 1, include_options = true }}"),
+            false,
+        ),
+        (format!("{AO} }}\nkey.2.password = 'hunter-a'"), false),
+        (format!("{AO}, send_id = 2 }}"), true),
+        (format!("{AO}, receive_id = 2 }}"), true),
+        (format!("{AO}, include_options = false }}"), true),
+        (AO.replace("hmac-sha-1", "aes-128-cmac") + " }", true),
+        ("key.1.password = 'hunter-a'".to_owned(), true),
+    ] {
+        let config = with_chain(&new).unwrap();
+        assert_eq!(Config::changes_terms(&old, &config, PEER), resets, "{new}");
+        assert!(!format!("{:?}", config.peer(PEER)).contains("104, 117"));
+    }
+}
+
+#[test]
+fn a_mistake_in_a_tcp_ao_key_is_named() {
+    let second = "key.2 = { password = 'hunter-b', algorithm = 'hmac-sha-1-96'";
+    for (chain, words) in [
+        (
+            format!("{AO} }}\n{second}, send_id = 1 }}"),
+            "the same `send_id`",
+        ),
+        (
+            format!("{AO}, receive_id = 2 }}\n{second} }}"),
+            "the same `send_id`",
+        ),
+        (AO.replace("-96", "") + " }", "hmac-sha-1-96"),
+        (
+            "key.1 = { password = 'hunter-a', send_id = 3 }".to_owned(),
+            "add its `algorithm`",
+        ),
+    ] {
+        let error = with_chain(&chain).err().unwrap().to_string();
+        assert!(
+            error.contains(words) && !error.contains("hunter"),
+            "{error}"
+        );
+    }
 }

@@ -20,12 +20,14 @@ pub const ALPN: &[u8] = b"stratus-handover";
 /// No request or reply is longer.
 pub const LONGEST_MESSAGE_BYTES: usize = 1 << 30;
 /// The names in a `requires` list that this release understands. All of the first format needs none.
-const FEATURES: [&str; 2] = [EARLIER_UPDATES, FLOWSPEC_SPARE_BITS];
+const FEATURES: &[&str] = &[EARLIER_UPDATES, FLOWSPEC_SPARE_BITS, TCP_AO];
 /// The feature of [`Run::earlier_updates`].
 pub const EARLIER_UPDATES: &str = "earlier-updates";
 /// The peer has set bits after a prefix in a flowspec rule, and the rule is held without them.
 /// A release that keeps such bits would miss the rule's withdrawal.
 pub const FLOWSPEC_SPARE_BITS: &str = "flowspec-spare-bits";
+/// The feature of [`Connection::ao_key`].
+pub const TCP_AO: &str = "tcp-ao";
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,7 +127,7 @@ fn an_unknown_field_is_skipped_unless_it_is_required() {
     };
     assert_eq!(later(&[]), Ok(3));
     assert_eq!(
-        later(&["tcp-ao"]),
-        Err(refused("this release cannot carry \"tcp-ao\""))
+        later(&["quic"]),
+        Err(refused("this release cannot carry \"quic\""))
     );
 }

@@ -15,7 +15,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use cluster::{SLOTS, SlotId};
 
-use crate::segments;
+use crate::authentication::check;
+use crate::segments::Refusal;
 
 /// A busy peer must not push out the one segment of a quiet peer in the same slot.
 const FRAMES_PER_PEER: usize = 3;
@@ -71,12 +72,17 @@ impl ReplayBuffer {
         ReplayBuffer(vec![Default::default(); SLOTS])
     }
 
-    /// A signed reset is sent only once, so none may displace it that its session would refuse.
+    /// A signed reset is sent only once, so none may displace it that its session would refuse. Only the
+    /// session can check a MAC of TCP-AO, which takes its ISNs, so there a known KeyID must do.
     pub(crate) fn admits(packet: &wire::Packet<'_>, config: &config::Config) -> bool {
         let is_genuine = || {
             let peer = config.peer(packet.segment.src.ip());
+            let keys = peer.into_iter().flat_map(|it| it.group.keys());
             packet.segment.payload.len() <= LONGEST_RESET_BYTES
-                && segments::check(packet, peer).is_ok()
+                && matches!(
+                    check(packet, peer, keys, packet.opening_streams()),
+                    Ok(_) | Err(Refusal::WrongMac { .. })
+                )
         };
         Self::keeps(&packet.segment)
             && (!packet.segment.flags.contains(tcp::Flags::RST) || is_genuine())

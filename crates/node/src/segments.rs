@@ -1,13 +1,12 @@
-//! What passes between steering and sessions: the checks on a segment that comes in, and the values
+//! What passes between steering and sessions: why a segment that comes in is refused, and the values
 //! that go out.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
 use config::{Config, Key, Peer};
 use serde::{Deserialize, Serialize};
 use tcp::RoughPosition;
-use wire::{Layout, Mac, Packet};
+use wire::{Layout, Mac, Signing};
 
 pub(crate) const BGP_PORT: u16 = 179;
 
@@ -38,10 +37,10 @@ pub(crate) struct Silence {
 
 /// Something to send to a peer, not yet in frames.
 pub(crate) enum Outbound {
-    /// TCP segments, and the TCP-MD5 password to sign them with.
-    Segment(tcp::Transmit, Option<Arc<[u8]>>),
+    /// TCP segments, and how to sign them.
+    Segment(tcp::Transmit, Option<Signing>),
     /// The same, for a stalled session. The number counts through its standbys and our own port.
-    Relay(usize, tcp::Transmit, Option<Arc<[u8]>>),
+    Relay(usize, tcp::Transmit, Option<Signing>),
     /// Word to the ingress nodes that this peer's session is stalled.
     Stalled(IpAddr),
     /// Word to its ingress node that the peer stays silent.
@@ -65,13 +64,9 @@ pub(crate) enum Outbound {
 impl Outbound {
     pub(crate) fn relayed(self, turn: usize) -> Outbound {
         match self {
-            Outbound::Segment(transmit, password) => Outbound::Relay(turn, transmit, password),
+            Outbound::Segment(transmit, signing) => Outbound::Relay(turn, transmit, signing),
             other => other,
         }
-    }
-
-    pub(crate) fn signed(transmit: tcp::Transmit, key: Option<&Key>) -> Outbound {
-        Outbound::Segment(transmit, key.map(Key::secret).cloned())
     }
 }
 
@@ -95,41 +90,22 @@ pub(crate) enum Refusal {
     RangeIsFull,
     RangeTakesTooMuchMemory,
     Damaged,
-    TooFar { ttl: u8 },
+    TooFar {
+        ttl: u8,
+    },
     Unsigned,
     WronglySigned,
     NeedlesslySigned,
-}
-
-/// Whether a packet outside any session is whole, signed as the peer must sign it (RFC 2385), and from
-/// near enough (RFC 5082). Returns its key, with which it is to be answered.
-pub(crate) fn check<'a>(
-    packet: &Packet<'_>,
-    peer: Option<&'a Peer>,
-) -> Result<Option<&'a Key>, Refusal> {
-    check_with(
-        packet,
-        peer,
-        peer.into_iter().flat_map(|it| it.group.keys()),
-    )
-}
-
-/// The same with these `keys`. If there is none, the packet must be unsigned.
-pub(crate) fn check_with<'a>(
-    packet: &Packet<'_>,
-    peer: Option<&Peer>,
-    keys: impl Iterator<Item = &'a Key>,
-) -> Result<Option<&'a Key>, Refusal> {
-    if peer.is_some_and(|peer| !peer.group.accepts_ttl(packet.ttl)) {
-        return Err(Refusal::TooFar { ttl: packet.ttl });
-    }
-    let mut keys = keys.peekable();
-    match (keys.peek().is_some(), packet.is_signed()) {
-        (true, true) => (packet.find_key(keys).map(Some)).ok_or(Refusal::WronglySigned),
-        (true, false) => Err(Refusal::Unsigned),
-        (false, true) => Err(Refusal::NeedlesslySigned),
-        (false, false) => (packet.verify(None).then_some(None)).ok_or(Refusal::Damaged),
-    }
+    /// It has TCP-AO, and no key is for that.
+    NeedlessAo,
+    /// It has TCP-MD5, and no key is for that.
+    LacksAo,
+    UnknownKeyId(u8),
+    WrongMac {
+        key_id: u8,
+    },
+    /// Its MAC cannot be checked, as that takes the ISNs of a connection that we do not have.
+    UnknownConnection,
 }
 
 pub(crate) fn tcp_settings(key: Option<&Key>, mtu: u16) -> tcp::Settings {

@@ -245,7 +245,7 @@ async function refreshPeer() {
     ["Refused SYN", peer.refused_connection], ["Held down", peer.hold_down?.reason],
     ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
     ["Hold time", session?.hold_time_s], ["Families", session?.families.join(", ")], ["Not agreed", unagreed?.join(", ")],
-    ["Capabilities", session?.capabilities.join(", ")], ["TCP-MD5", session?.key], ["Owner", peer.owner],
+    ["Capabilities", session?.capabilities.join(", ")], ["Signed with", session?.key], ["Owner", peer.owner],
     ["Churn", session && `${number(session.counters.churn_per_minute)} routes in the last minute`],
     ["Counters", session?.counters.begin_at_hand_over ? "begin at the hand-over, as the release before did not count" : null],
   ];

@@ -119,6 +119,10 @@ impl Handshake {
         self.tries.saturating_sub(2)
     }
 
+    pub(crate) fn remote_isn(&self) -> Option<u32> {
+        self.offer.as_ref().map(|(offer, _)| offer.remote_isn)
+    }
+
     pub(crate) fn next_seq(&self) -> u32 {
         self.isn.wrapping_add(1)
     }

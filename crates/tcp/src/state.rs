@@ -31,7 +31,7 @@ pub fn header_bytes(remote: IpAddr) -> u16 {
 pub struct Settings {
     /// The largest IP packet that the link carries.
     pub mtu: u16,
-    /// Leave room in every segment for the MD5 option (RFC 2385).
+    /// Leave room in every segment for a signature. No option of TCP-AO is longer than TCP-MD5's.
     pub signed: bool,
 }
 

@@ -6,12 +6,14 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
+use ao::{MasterKey, Streams};
 use bytes::Bytes;
 use tcp::Flags;
 
 use crate::frame::Frame;
 use crate::md5_lanes::Messages;
 use crate::segment::{Head, Segments};
+use crate::signing::{Signing, sending_key};
 
 /// Something to send, which a [`Batch`] turns into frames.
 #[derive(Clone, Debug)]
@@ -25,7 +27,7 @@ pub enum Outgoing {
 impl Segments {
     /// The most payload in one frame.
     fn frame_bytes(&self) -> usize {
-        match self.md5_key {
+        match self.signing {
             Some(_) => usize::from(self.transmit.mss).max(1),
             None => usize::MAX,
         }
@@ -36,6 +38,34 @@ impl Segments {
         let mut frame = Head::new(&self, self.transmit.flags, self.transmit.payload_len()).frame;
         frame.payload = self.transmit.payload;
         frame
+    }
+
+    /// Gives `take` the head and the sequence number of each signed segment, and the pieces of its payload.
+    fn cut(&self, mut take: impl FnMut(&Head, u32, &mut dyn Iterator<Item = &[u8]>)) {
+        let (transmit, full, mss) = (&self.transmit, self.frames() - 1, self.frame_bytes());
+        let runs = [
+            (full, mss, transmit.flags - Flags::FIN - Flags::PSH),
+            (1, transmit.payload_len() - full * mss, transmit.flags),
+        ];
+        let (mut seq, mut pieces, mut piece) = (transmit.seq, transmit.payload.iter(), &[][..]);
+        for (count, len, flags) in runs.into_iter().filter(|run| run.0 > 0) {
+            let mut head = Head::new(self, flags, len);
+            for _ in 0..count {
+                let mut missing = len;
+                let mut payload = std::iter::from_fn(|| {
+                    (missing > 0).then_some(())?;
+                    if piece.is_empty() {
+                        piece = pieces.next().expect("the runs add up to the payload");
+                    }
+                    let part = piece.split_off(..missing.min(piece.len()))?;
+                    missing -= part.len();
+                    Some(part)
+                });
+                head.set_seq(seq);
+                take(&head, seq, &mut payload);
+                seq = seq.wrapping_add(len as u32);
+            }
+        }
     }
 
     fn frames(&self) -> usize {
@@ -60,7 +90,7 @@ impl Outgoing {
 
     /// Whether it has yet to be signed.
     pub fn needs_signing(&self) -> bool {
-        matches!(self, Outgoing::Segments(it) if it.md5_key.is_some())
+        matches!(self, Outgoing::Segments(it) if it.signing.is_some())
     }
 
     /// Its length without headers.
@@ -91,11 +121,21 @@ impl Outgoing {
 /// Frames that are ready for the kernel. Its buffers are used again.
 #[derive(Debug, Default)]
 pub struct Batch {
-    /// A signed frame is sent from the copy of its payload that was hashed, which is this range of `texts`.
-    frames: Vec<(Frame, Range<usize>)>,
+    frames: Vec<(Frame, Hashed)>,
+    /// What TCP-MD5 covers.
     texts: Messages,
+    /// The payloads that TCP-AO covers.
+    payloads: Vec<u8>,
     /// For each text, the number of its frame and the signature's place in that frame's head.
     blanks: Vec<(usize, Range<usize>)>,
+}
+
+/// A signed frame is sent from the copy of its payload that was hashed.
+#[derive(Debug)]
+enum Hashed {
+    Nothing,
+    Text(Range<usize>),
+    Payload(Range<usize>),
 }
 
 impl Batch {
@@ -104,9 +144,12 @@ impl Batch {
         self.clear();
         for outgoing in all {
             match outgoing {
-                Outgoing::Frame(frame) => self.frames.push((frame, 0..0)),
-                Outgoing::Segments(ref it) if let Some(key) = &it.md5_key => self.cut(it, key),
-                Outgoing::Segments(it) => self.frames.push((it.into_frame(), 0..0)),
+                Outgoing::Frame(frame) => self.frames.push((frame, Hashed::Nothing)),
+                Outgoing::Segments(it) => match &it.signing {
+                    None => self.frames.push((it.into_frame(), Hashed::Nothing)),
+                    Some(Signing::Md5(secret)) => self.cut_for_md5(&it, secret),
+                    Some(Signing::Ao { key, streams, .. }) => self.cut_for_ao(&it, key, *streams),
+                },
             }
         }
         for ((number, place), signature) in self.blanks.drain(..).zip(self.texts.hash()) {
@@ -123,7 +166,9 @@ impl Batch {
     pub fn segment_from(&mut self, number: usize) {
         for (frame, hashed) in self.frames.split_off(number) {
             match crate::merged::segmented(&frame) {
-                Some(all) => self.frames.extend(all.into_iter().map(|it| (it, 0..0))),
+                Some(all) => self
+                    .frames
+                    .extend(all.into_iter().map(|it| (it, Hashed::Nothing))),
                 None => self.frames.push((frame, hashed)),
             }
         }
@@ -133,38 +178,37 @@ impl Batch {
     pub fn clear(&mut self) {
         self.frames.clear();
         self.texts.clear();
+        self.payloads.clear();
     }
 
-    fn cut(&mut self, segments: &Segments, key: &[u8]) {
-        let Segments { transmit, .. } = segments;
-        let (full, mss) = (segments.frames() - 1, segments.frame_bytes());
-        let runs = [
-            (full, mss, transmit.flags - Flags::FIN - Flags::PSH),
-            (1, transmit.payload_len() - full * mss, transmit.flags),
-        ];
-        let (mut seq, mut pieces, mut piece) = (transmit.seq, transmit.payload.iter(), &[][..]);
-        for (count, len, flags) in runs.into_iter().filter(|run| run.0 > 0) {
-            let mut head = Head::new(segments, flags, len);
-            for _ in 0..count {
-                head.set_seq(seq);
-                seq = seq.wrapping_add(len as u32);
-                (head.signed_parts().iter()).for_each(|part| self.texts.put(part));
-                let payload = self.texts.bytes().len()..self.texts.bytes().len() + len;
-                while let missing @ 1.. = payload.end - self.texts.bytes().len() {
-                    if piece.is_empty() {
-                        piece = pieces.next().expect("the runs add up to the payload");
-                    }
-                    let (part, rest) = piece.split_at(missing.min(piece.len()));
-                    self.texts.put(part);
-                    piece = rest;
-                }
-                self.texts.put(key);
-                self.texts.end_message();
-                self.blanks
-                    .push((self.frames.len(), head.signature_place()));
-                self.frames.push((head.frame.without_payload(), payload));
-            }
-        }
+    fn cut_for_md5(&mut self, segments: &Segments, secret: &[u8]) {
+        segments.cut(|head, _, payload| {
+            (head.signed_parts().iter()).for_each(|part| self.texts.put(part));
+            let start = self.texts.bytes().len();
+            payload.for_each(|part| self.texts.put(part));
+            let hashed = Hashed::Text(start..self.texts.bytes().len());
+            self.texts.put(secret);
+            self.texts.end_message();
+            self.blanks
+                .push((self.frames.len(), head.signature_place()));
+            self.frames.push((head.frame.without_payload(), hashed));
+        });
+    }
+
+    fn cut_for_ao(&mut self, segments: &Segments, key: &MasterKey, streams: Streams) {
+        let traffic_key = sending_key(key, streams, &segments.transmit);
+        let is_syn = segments.transmit.flags.contains(Flags::SYN);
+        segments.cut(|head, seq, payload| {
+            let start = self.payloads.len();
+            payload.for_each(|part| self.payloads.extend_from_slice(part));
+            let extension = if is_syn {
+                0
+            } else {
+                streams.ours.extension(seq)
+            };
+            let frame = head.authenticated((key, &traffic_key), extension, &self.payloads[start..]);
+            (self.frames).push((frame, Hashed::Payload(start..self.payloads.len())));
+        });
     }
 
     /// How many frames it has.
@@ -180,7 +224,12 @@ impl Batch {
     /// The I/O vectors of one frame.
     pub fn parts(&self, number: usize) -> impl Iterator<Item = &[u8]> {
         let (frame, hashed) = &self.frames[number];
-        let hashed = Some(&self.texts.bytes()[hashed.clone()]).filter(|it| !it.is_empty());
+        let hashed = match hashed {
+            Hashed::Nothing => &[],
+            Hashed::Text(range) => &self.texts.bytes()[range.clone()],
+            Hashed::Payload(range) => &self.payloads[range.clone()],
+        };
+        let hashed = Some(hashed).filter(|it| !it.is_empty());
         let payload = frame.payload.iter().map(|piece| &piece[..]);
         [&frame.head[..]].into_iter().chain(payload).chain(hashed)
     }
@@ -206,9 +255,10 @@ mod tests {
     prop_compose! {
         fn segments()(
             address in any::<IpAddr>().prop_filter("unicast", |it| !it.is_multicast()),
-            seq in any::<u32>(),
+            seq in prop_oneof![any::<u32>(), u32::MAX - 400..],
             pieces in vec(vec(any::<u8>(), 0..150), 0..4),
             mss in 1..200_u16,
+            ao in proptest::option::of((0..4_usize, any::<bool>(), any::<u32>(), 0..1_u64 << 40)),
             key in proptest::option::of(vec(any::<u8>(), 1..=80)),
         ) -> Segments {
             let transmit = Transmit {
@@ -223,7 +273,17 @@ mod tests {
                 mss,
             };
             let hop = Hop { from: Mac([2; 6]), to: Mac([4; 6]) };
-            Segments { transmit, hop, ttl: 1, md5_key: key.map(Arc::from) }
+            let signing = key.map(|secret| match ao {
+                None => Signing::Md5(secret.into()),
+                Some((algorithm, covers_options, isn, offset)) => {
+                    let algorithm = ao::Algorithm::ALL[algorithm];
+                    let key = MasterKey { algorithm, send_id: 7, receive_id: 7, covers_options, secret };
+                    let ours = ao::Stream { isn: seq.wrapping_sub(offset as u32), offset };
+                    let streams = Streams { ours, theirs: ao::Stream::new(isn) };
+                    Signing::Ao { key: Arc::new(key), wanted_id: 9, streams }
+                }
+            });
+            Segments { transmit, hop, ttl: 1, signing }
         }
     }
 
@@ -240,7 +300,14 @@ mod tests {
                 for frame in frames.by_ref().take(sent.frames()) {
                     let datagram = Datagram::parse(&Arrival::parse(&frame).unwrap()).unwrap();
                     let packet = Packet::parse(datagram, sent.hop).unwrap();
-                    prop_assert!(packet.verify(sent.md5_key.as_deref()));
+                    let is_right = match &sent.signing {
+                        None => packet.verify(None),
+                        Some(Signing::Md5(secret)) => packet.verify(Some(secret)),
+                        Some(Signing::Ao { key, streams, .. }) => {
+                            packet.verify_ao(key, Streams { ours: streams.theirs, theirs: streams.ours })
+                        }
+                    };
+                    prop_assert!(is_right);
                     let seq = sent.transmit.seq.wrapping_add(stream.len() as u32);
                     prop_assert_eq!(packet.segment.seq, seq);
                     stream.extend_from_slice(packet.segment.payload);

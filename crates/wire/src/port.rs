@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::Instant;
 
 use ipnet::IpNet;
@@ -16,6 +15,7 @@ use crate::icmp::{self, TooBig};
 use crate::ip::{self, Datagram};
 use crate::neighbours::{Discovery, GatewayEvent, GatewayState, Neighbours};
 use crate::segment::{Packet, Segments};
+use crate::signing::Signing;
 use crate::vips::Vips;
 use crate::{arp, ndp, probe};
 
@@ -266,12 +266,12 @@ impl Port {
         &mut self,
         transmit: Transmit,
         ttl: u8,
-        md5_key: Option<Arc<[u8]>>,
+        signing: Option<Signing>,
         out: &mut VecDeque<Outgoing>,
         now: Instant,
     ) {
         if let Some(hop) = self.route(transmit.dst.ip(), out, now) {
-            out.push_back(segments(transmit, hop, ttl, md5_key));
+            out.push_back(segments(transmit, hop, ttl, signing));
         }
     }
 
@@ -280,9 +280,9 @@ impl Port {
         &self,
         transmit: Transmit,
         ttl: u8,
-        md5_key: Option<&[u8]>,
+        signing: Option<Signing>,
     ) -> Vec<Vec<u8>> {
-        segments(transmit, self.hop_to(self.mac), ttl, md5_key.map(Arc::from)).into_vecs()
+        segments(transmit, self.hop_to(self.mac), ttl, signing).into_vecs()
     }
 
     /// Appends another node's frame, addressed to our own next hop for its peer.
@@ -339,16 +339,11 @@ impl Port {
         frame: &[u8],
         transmit: Transmit,
         ttl: u8,
-        md5_key: Option<&[u8]>,
+        signing: Option<Signing>,
         out: &mut VecDeque<Outgoing>,
     ) {
         if let Some(to) = crate::source_mac(frame).filter(|mac| !mac.is_multicast()) {
-            out.push_back(segments(
-                transmit,
-                self.hop_to(to),
-                ttl,
-                md5_key.map(Arc::from),
-            ));
+            out.push_back(segments(transmit, self.hop_to(to), ttl, signing));
         }
     }
 
@@ -485,11 +480,11 @@ impl Port {
     }
 }
 
-fn segments(transmit: Transmit, hop: Hop, ttl: u8, md5_key: Option<Arc<[u8]>>) -> Outgoing {
+fn segments(transmit: Transmit, hop: Hop, ttl: u8, signing: Option<Signing>) -> Outgoing {
     Outgoing::Segments(Segments {
         transmit,
         hop,
         ttl,
-        md5_key,
+        signing,
     })
 }

@@ -93,7 +93,7 @@ impl Tester {
             transmit,
             hop: self.hop(self.mac),
             ttl: 1,
-            md5_key: None,
+            signing: None,
         };
         segments.into_frame()
     }

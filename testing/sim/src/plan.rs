@@ -14,7 +14,7 @@ use crate::{
     backbone::Extras,
     check::memory::BUDGET_MIB,
     features::{Feature, LONG_SEEDS},
-    network::{frame::KEYS, router},
+    network::{ao, frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
     time::{Dice, micros, seconds},
@@ -285,7 +285,7 @@ impl Plan {
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
             has_classes: has(Feature::Classes),
-            changes_keys: has(Feature::Keys),
+            changes_keys: has(Feature::Keys) || has(Feature::Ao),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -354,6 +354,10 @@ impl Plan {
             .filter(|_| plan.changes_keys)
         {
             peer.extras.signs = true;
+        }
+        for peer in plan.peers.iter_mut().filter(|_| has(Feature::Ao)) {
+            peer.extras.prefers_ao = dice.percent(70);
+            peer.extras.signs |= peer.extras.prefers_ao;
         }
         plan
     }
@@ -471,6 +475,10 @@ impl Plan {
                 "[key_chain.all.key.{key}]\npassword = '{}'",
                 KEYS[key]
             ));
+        }
+        if self.peers.iter().any(|it| it.extras.has_ao()) {
+            let first = revision.chain.is_empty().then_some(&0);
+            (revision.chain.iter().chain(first)).for_each(|&key| line(ao::key_toml(key)));
         }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {

@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use toml::Value;
 
 use super::condition::Condition;
+use super::key_chain::{self, Key};
 use super::note::{Note, UNUSED};
 use super::policy::{Action, Term, pruned};
 
@@ -186,6 +187,7 @@ pub(super) struct Draft {
     /// What each list permits, by its kind and name. Many peers may name a long one.
     pub(super) lists: BTreeMap<String, Option<Condition>>,
     pub(super) prefix_sets: BTreeMap<String, Vec<String>>,
+    pub(super) key_chains: BTreeMap<String, toml::Table>,
     /// What passes all terms of one goes on to the next of its chain.
     pub(super) policies: BTreeMap<String, Vec<Term>>,
     /// The statements that each policy lacks.
@@ -249,6 +251,19 @@ impl Draft {
             );
         }
         self.neighbors.push(neighbor);
+    }
+
+    /// Gives a neighbor these keys, or says why not. Neighbors with the same keys share a chain.
+    pub(super) fn set_key_chain(
+        &mut self,
+        neighbor: &mut Neighbor,
+        name: &str,
+        keys: &[Key],
+    ) -> Result<(), &'static str> {
+        let table = key_chain::table(name, keys)?;
+        neighbor.settings.remove("password");
+        neighbor.set("key_chain", insert(&mut self.key_chains, name, table));
+        Ok(())
     }
 
     pub(super) fn cluster_id(&self) -> Option<Ipv4Addr> {

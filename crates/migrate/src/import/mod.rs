@@ -11,6 +11,7 @@ mod condition;
 mod draft;
 mod frr;
 mod junos;
+mod key_chain;
 mod note;
 mod policy;
 mod tokens;

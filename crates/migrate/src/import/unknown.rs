@@ -9,7 +9,7 @@ pub(super) const NO_GROUPS: &str =
 pub(super) const COMPUTED_AS: &str = "the AS is not a plain number, so the peer's role is unknown; write the number, and import again";
 pub(super) const LATE_DEFAULT: &str = "FRR applies this only to what follows, and it is imported for all peers; compare with what `show running-config` prints";
 pub(super) const MIXED_NUMBERS: &str = "earlier entries of this list have no `seq`, so its order is in doubt; import what `show running-config` prints";
-pub(super) const OTHER_AUTHENTICATION: &str = "Stratus has one TCP-MD5 key for a session, and no key chains, TCP-AO or IPsec; without a `password_file` the session is not authenticated";
+pub(super) const OTHER_AUTHENTICATION: &str = "this is not plain TCP-MD5 or TCP-AO; without a `password_file` or a `key_chain` the session is not authenticated";
 pub(super) const ONE_TABLE: &str = "Stratus has one table for each family, which all peers share";
 
 /// `harmless` has the beginnings of the statements that change no route, peer or authentication.

@@ -86,6 +86,16 @@ pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(St
         .push(neighbor);
     }
     text.extend(groups.iter().map(|(name, members)| group(name, members)));
+    for (name, chain) in &draft.key_chains {
+        text += &format!("\n[key_chain.{}]\n", key(name));
+        text.extend(
+            chain
+                .get("preferred")
+                .map(|id| format!("preferred = {id}\n")),
+        );
+        let keys = chain["key"].as_table().into_iter().flatten();
+        text.extend(keys.map(|(id, settings)| format!("key.{id} = {settings}\n")));
+    }
     text += &policies(draft, &neighbors);
     Ok((text, neighbors.len()))
 }

@@ -1,6 +1,7 @@
 //! A statement keeps the meaning that it has on the old router, or else it is listed.
 
 mod frr_order;
+mod keys;
 mod meaning;
 
 use bgp::{Families, Family};

@@ -191,7 +191,7 @@ pub struct Counters {
     pub contained_bugs: u64,
     /// Packets from strangers, and damaged or wrongly signed ones.
     pub refused_packets: u64,
-    /// Those of them whose TCP-MD5 signature was missing, wrong or unexpected.
+    /// Those of them whose TCP-MD5 or TCP-AO signature was missing, wrong or unexpected.
     pub bad_signatures: u64,
     /// Those of them that came from further away than `ttl_security` allows.
     pub low_ttls: u64,
@@ -271,7 +271,7 @@ pub struct SessionInfo {
     pub router_id: Option<Ipv4Addr>,
     /// The hold time agreed on.
     pub hold_time_s: Option<u16>,
-    /// The TCP-MD5 key that it signs with: "password", or such as "key 2 of clients".
+    /// The key that we sign with: "password", or such as "key 2 of clients, TCP-AO hmac-sha-1-96".
     pub key: Option<String>,
     /// The families agreed on.
     pub families: Vec<String>,

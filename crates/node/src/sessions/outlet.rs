@@ -105,13 +105,13 @@ impl Outlet {
             port.doubt_neighbour(peer, frames, now);
         }
         match outbound {
-            Outbound::Relay(_, transmit, password) if let Some((standby, tenure)) = standby => {
-                for frame in port.frames_to_relay(transmit, TTL, password.as_deref()) {
+            Outbound::Relay(_, transmit, signing) if let Some((standby, tenure)) = standby => {
+                for frame in port.frames_to_relay(transmit, TTL, signing) {
                     bus.tell_steering(ToSteering::Relay(standby, tenure, frame.into()));
                 }
             }
-            Outbound::Segment(transmit, password) | Outbound::Relay(_, transmit, password) => {
-                port.send(transmit, TTL, password, frames, now)
+            Outbound::Segment(transmit, signing) | Outbound::Relay(_, transmit, signing) => {
+                port.send(transmit, TTL, signing, frames, now)
             }
             Outbound::Bfd(packet, _) if let Some((standby, _)) = standby => {
                 bus.tell_steering(ToSteering::BfdBy(standby, packet))

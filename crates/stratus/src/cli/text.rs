@@ -402,7 +402,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         row!["AS", or_dash(session.asn)],
         row!["Router id", or_dash(session.router_id)],
         row!["Hold time", or_dash(session.hold_time_s)],
-        row!["TCP-MD5", or_dash(session.key.as_ref())],
+        row!["Signed with", or_dash(session.key.as_ref())],
         row!["Families", session.families.join(", ")],
         row!["Not agreed", or_dash(unagreed(session))],
         row![

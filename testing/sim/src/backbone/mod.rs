@@ -31,6 +31,8 @@ const ONLY_TO_CUSTOMER: [u8; 3] = [0xc0, 35, 4];
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Extras {
     pub(crate) signs: bool,
+    /// It then does so with TCP-AO, and not with TCP-MD5.
+    pub(crate) prefers_ao: bool,
     /// Which of the [`KEYS`] it then has.
     pub(crate) key: usize,
     /// The cluster takes nothing of its from further away.
@@ -114,6 +116,10 @@ impl Extras {
         }
     }
 
+    pub(crate) fn has_ao(&self) -> bool {
+        self.signs && self.prefers_ao
+    }
+
     pub(crate) fn key(&self) -> Option<usize> {
         self.signs.then_some(self.key)
     }
@@ -122,6 +128,7 @@ impl Extras {
     pub(crate) fn group_keys(&self, chain: &[usize]) -> String {
         let keys = [
             self.signs.then(|| match chain {
+                _ if self.prefers_ao => "\nkey_chain = 'ao'".to_owned(),
                 [] => format!("\npassword = '{}'", KEYS[0]),
                 _ => "\nkey_chain = 'all'".to_owned(),
             }),

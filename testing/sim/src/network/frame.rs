@@ -12,7 +12,10 @@ use etherparse::{
 };
 use md5::{Digest, Md5};
 
-use super::discovery::Discovery;
+use super::{
+    ao::{self, Ao},
+    discovery::Discovery,
+};
 
 pub(crate) type Mac = [u8; 6];
 
@@ -35,8 +38,9 @@ pub(crate) struct Packet {
     pub(crate) rst: bool,
     pub(crate) window: u16,
     pub(crate) ttl: u8,
-    /// Which of the [`KEYS`] its signature is right for.
+    /// Which of the [`KEYS`] its signature is right for, or its TCP-AO option names.
     pub(crate) key: Option<usize>,
+    pub(crate) ao: Option<Ao>,
     pub(crate) options: Vec<TcpOptionElement>,
     pub(crate) payload: Bytes,
 }
@@ -54,6 +58,7 @@ impl Packet {
             window: 0,
             ttl: TTL,
             key: None,
+            ao: None,
             options: Vec::new(),
             payload: Bytes::new(),
         }
@@ -64,7 +69,14 @@ impl Packet {
         (header.syn, header.fin, header.rst) = (self.syn, self.fin, self.rst);
         (header.ack, header.acknowledgment_number) = (self.ack.is_some(), self.ack.unwrap_or(0));
         header.set_options(&self.options).expect("few options");
-        if let Some(key) = self.key {
+        if let (Some(key), Some(Ao::OfPeer(wanted, context))) = (self.key, &self.ao) {
+            let mut options = [&ao::blank(key, *wanted), header.options.as_slice()].concat();
+            header.set_options_raw(&options).expect("few options");
+            let segment = [&header.to_bytes()[..], &self.payload].concat();
+            let mac = ao::mac([self.from, self.to], &segment, key, *context);
+            options[4..][..mac.len()].copy_from_slice(&mac);
+            header.set_options_raw(&options).expect("as many");
+        } else if let Some(key) = self.key {
             let own = header.options.as_slice().to_vec();
             let options = |digest: [u8; 16]| [&SIGNATURE_HEAD[..], &digest, &own].concat();
             header
@@ -85,6 +97,18 @@ impl Packet {
             .write(&mut frame, &self.payload)
             .expect("a short payload");
         frame.into()
+    }
+
+    /// Whether a node has signed it with TCP-AO in this `context`, which a SYN overrides.
+    pub(crate) fn has_mac(&self, context: ao::Context) -> bool {
+        let isns = [self.seq, self.ack.map_or(0, |it| it.wrapping_sub(1))];
+        let context = if self.syn {
+            ao::Context::new(isns)
+        } else {
+            context
+        };
+        matches!((self.key, &self.ao), (Some(key), Some(Ao::OfNode(_, segment)))
+            if ao::verify([self.from, self.to], segment, key, context))
     }
 
     /// The segments that a NIC would cut this into.
@@ -129,14 +153,19 @@ pub(super) fn octets(address: IpAddr) -> Vec<u8> {
     }
 }
 
-/// RFC 2385, section 2.0, with the pseudo-header of RFC 8200 section 8.1 for IPv6.
-fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8], key: usize) -> [u8; 16] {
-    let [high, low] = ((header.len() + payload.len()) as u16).to_be_bytes();
+/// That of IPv6 is in RFC 8200, section 8.1.
+pub(super) fn pseudo_header(from: IpAddr, to: IpAddr, len: usize) -> Vec<u8> {
+    let [high, low] = (len as u16).to_be_bytes();
     let rest = match from {
         IpAddr::V4(_) => vec![0, 6, high, low],
         IpAddr::V6(_) => vec![0, 0, high, low, 0, 0, 0, 6],
     };
-    let pseudo_header = [octets(from), octets(to), rest].concat();
+    [octets(from), octets(to), rest].concat()
+}
+
+/// RFC 2385, section 2.0.
+fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8], key: usize) -> [u8; 16] {
+    let pseudo_header = pseudo_header(from, to, header.len() + payload.len());
     let parts = [
         &pseudo_header,
         &header[..16],
@@ -157,10 +186,10 @@ fn key_of(from: IpAddr, to: IpAddr, tcp: &TcpSlice) -> Option<usize> {
 
 /// The options that follow the signature, if there is one.
 fn options(tcp: &TcpSlice) -> Vec<TcpOptionElement> {
-    let after_signature = tcp
-        .options()
-        .strip_prefix(&SIGNATURE_HEAD)
-        .and_then(|rest| rest.get(16..));
+    let after_signature = match tcp.options() {
+        all @ [ao::KIND, len, ..] => all.get(usize::from(*len)..),
+        all => (all.strip_prefix(&SIGNATURE_HEAD)).and_then(|rest| rest.get(16..)),
+    };
     let options = TcpOptionsIterator::from_slice(after_signature.unwrap_or(tcp.options()));
     options.map_while(Result::ok).collect()
 }
@@ -283,7 +312,9 @@ pub(crate) fn parse(frame: &Bytes) -> Option<Contents> {
             rst: tcp.rst(),
             window: tcp.window_size(),
             ttl,
-            key: key_of(from, to, &tcp),
+            key: (ao::keys_of(tcp.options()).map(|it| it.0)).or_else(|| key_of(from, to, &tcp)),
+            ao: (ao::keys_of(tcp.options()))
+                .map(|it| Ao::OfNode(it.1, frame.slice_ref(tcp.slice()))),
             options: options(&tcp),
             payload: frame.slice_ref(tcp.payload()),
         })),

@@ -1,5 +1,6 @@
 //! The two networks: links between nodes, and the segment with its router towards the peers.
 
+pub(crate) mod ao;
 pub(crate) mod defect;
 pub(crate) mod discovery;
 pub(crate) mod fabric;

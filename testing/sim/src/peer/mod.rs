@@ -24,6 +24,7 @@ use tracing::{debug, info};
 use crate::{
     check::{Checks, Verdict, Violation, counters::Wire, require},
     ledger::Version,
+    network::ao::Context,
     network::frame::Packet,
     plan::{Profile, Role, SERVICE, in_family},
     time::{Dice, Time, millis, seconds},
@@ -329,19 +330,34 @@ impl Peer {
     pub(crate) fn change_key(&mut self, key: usize) {
         self.profile.extras.key = key;
         if let Some(session) = &mut self.session {
-            session.tcp.key = self.profile.extras.key();
+            session.tcp.change_key(self.profile.extras.key());
         }
     }
 
+    /// Whether it has the key that a packet is signed with.
+    pub(crate) fn has_key_of(&self, packet: &Packet) -> bool {
+        let extras = &self.profile.extras;
+        let own = self.tcp().filter(|it| it.owns(packet));
+        own.map_or(packet.key == extras.key(), |it| it.has_key(packet.key))
+            && packet.ao.is_some() == extras.has_ao()
+    }
+
     pub(crate) fn handle_packet(&mut self, packet: &Packet, at: &mut Surroundings) {
-        if packet.key != self.profile.extras.key() {
+        let is_authentic = || match self.tcp().filter(|it| it.owns(packet)) {
+            Some(tcp) => tcp.is_authentic(packet),
+            None => packet.syn && packet.has_mac(Context::new([0; 2])),
+        };
+        if !self.has_key_of(packet) || packet.ao.is_some() && !is_authentic() {
             return;
         }
         let calls = packet.syn && packet.ack.is_none() && packet.to.port() == BGP_PORT;
         let answers =
             self.heard().is_none() && (at.now >= self.away_until || self.accepts_while_away);
         match &mut self.session {
-            Some(session) if session.tcp.owns(packet) => session.tcp.handle(packet, at.now),
+            Some(session) if session.tcp.owns(packet) => {
+                session.tcp.follow_keys(packet);
+                session.tcp.handle(packet, at.now)
+            }
             _ if calls && self.profile.listens && answers => {
                 self.forget(at);
                 self.begin(

@@ -9,7 +9,10 @@ use etherparse::TcpOptionElement::{
 };
 
 use crate::{
-    network::frame::Packet,
+    network::{
+        ao::{Ao, Context},
+        frame::Packet,
+    },
     plan::Profile,
     time::{Time, millis},
 };
@@ -36,7 +39,9 @@ pub(crate) struct Tcp {
     segment_size: usize,
     flight_segments: usize,
     /// It can change on a live connection, as on Linux.
-    pub(super) key: Option<usize>,
+    key: Option<usize>,
+    /// With TCP-AO, the key that it asks for. It has only that one and the one that it signs with.
+    wanted: Option<usize>,
 
     written: Vec<u8>,
     acked: usize,
@@ -65,11 +70,17 @@ impl Tcp {
             state: State::Connecting,
             local,
             remote,
-            local_isn: isn,
+            // With TCP-AO its sequence numbers soon wrap.
+            local_isn: if peer.extras.has_ao() {
+                !(isn % 2000)
+            } else {
+                isn
+            },
             remote_isn: 0,
             segment_size: peer.segment_size,
             flight_segments: peer.flight_segments,
             key: peer.extras.key(),
+            wanted: peer.extras.key().filter(|_| peer.extras.has_ao()),
             written: Vec::new(),
             acked: 0,
             acks: Vec::new(),
@@ -105,7 +116,39 @@ impl Tcp {
         }
     }
 
-    pub(super) fn owns(&self, packet: &Packet) -> bool {
+    pub(super) fn change_key(&mut self, key: Option<usize>) {
+        match self.wanted {
+            Some(_) => self.wanted = key,
+            None => self.key = key,
+        }
+    }
+
+    pub(crate) fn has_key(&self, key: Option<usize>) -> bool {
+        key == self.key || key.is_some() && key == self.wanted
+    }
+
+    /// Whether a node's segment has the MAC of this connection, whatever its key.
+    pub(crate) fn is_authentic(&self, packet: &Packet) -> bool {
+        // A reset that answers our SYN has no ISN before it, as on Linux.
+        packet.has_mac(match self.state {
+            State::Connecting => Context::new([packet.seq, self.local_isn]),
+            _ => Context {
+                isns: [self.remote_isn, self.local_isn],
+                extension: extension(offset(packet.seq, self.remote_isn), self.remote_isn),
+            },
+        })
+    }
+
+    /// RFC 5925, section 7.5. It deletes an old key as soon as the cluster neither uses nor wants that.
+    pub(super) fn follow_keys(&mut self, packet: &Packet) {
+        match packet.ao {
+            Some(Ao::OfNode(wanted, _)) if self.has_key(Some(wanted)) => self.key = Some(wanted),
+            Some(_) if packet.key == self.wanted => self.key = self.wanted,
+            _ => {}
+        }
+    }
+
+    pub(crate) fn owns(&self, packet: &Packet) -> bool {
         (packet.to, packet.from) == (self.local, self.remote)
     }
 
@@ -307,6 +350,8 @@ impl Tcp {
         let mut syn = self.header();
         (syn.syn, syn.seq) = (true, self.local_isn);
         syn.ack = syn.ack.filter(|_| self.state == State::Accepting);
+        let isns = [self.local_isn, self.remote_isn];
+        syn.ao = self.wanted.map(|it| Ao::OfPeer(it, Context::new(isns)));
         let mss = MaximumSegmentSize(self.segment_size.max(536) as u16);
         syn.options = vec![mss, WindowScale(0), SelectiveAcknowledgementPermitted];
         syn
@@ -318,6 +363,11 @@ impl Tcp {
         packet.ack = Some(number(self.received.len(), self.remote_isn));
         packet.window = self.room() as u16;
         packet.key = self.key;
+        let context = Context {
+            isns: [self.local_isn, self.remote_isn],
+            extension: extension(self.next as isize, self.local_isn),
+        };
+        packet.ao = self.wanted.map(|it| Ao::OfPeer(it, context));
         if let Some((&start, _)) = self.ahead.first_key_value() {
             let reach = |end: usize, (&at, bytes): (&usize, &Bytes)| match at <= end {
                 true => end.max(at + bytes.len()),
@@ -341,10 +391,14 @@ fn number(offset: usize, isn: u32) -> u32 {
     isn.wrapping_add(1).wrapping_add(offset as u32)
 }
 
-/// The answer to a packet for which there is no connection.
+fn extension(offset: isize, isn: u32) -> u32 {
+    ((i64::from(isn) + 1 + offset as i64) >> 32) as u32
+}
+
+/// The answer to a packet for which there is no connection. With TCP-AO it cannot be signed.
 pub(super) fn refuse(packet: &Packet) -> Option<Packet> {
     let mut reset = Packet::new(packet.to, packet.from, packet.ack.unwrap_or(0));
-    (reset.rst, reset.key) = (true, packet.key);
+    (reset.rst, reset.key) = (true, packet.key.filter(|_| packet.ao.is_none()));
     reset.ack = packet.ack.is_none().then(|| packet.seq.wrapping_add(1));
     (!packet.rst).then_some(reset)
 }

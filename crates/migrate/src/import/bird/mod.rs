@@ -3,6 +3,7 @@
 mod expression;
 mod filter;
 mod implicit;
+mod keys;
 
 use std::collections::BTreeMap;
 
@@ -25,7 +26,7 @@ const SIGNS: [&str; 27] = [
 ];
 
 /// Options that ask for what Stratus always does, or that concern only BIRD itself.
-const NEEDLESS: [&str; 21] = [
+const NEEDLESS: [&str; 20] = [
     "multihop",
     "direct",
     "strict bind",
@@ -46,7 +47,6 @@ const NEEDLESS: [&str; 21] = [
     "export table",
     "import keep filtered",
     "extended next hop",
-    "authentication md5",
 ];
 
 /// How the statements and options begin that we cannot translate, but that neither filter nor change routes.
@@ -79,6 +79,9 @@ struct Session<'a> {
     is_external: bool,
     is_client: bool,
     has_cluster_id: bool,
+    /// Its `authentication`, if that is TCP-AO.
+    ao: Option<Statement<'a>>,
+    keys: Vec<Statement<'a>>,
     channels: BTreeMap<Family, Vec<Statement<'a>>>,
 }
 
@@ -232,6 +235,8 @@ impl<'a> Reader<'a> {
             is_external: false,
             is_client: false,
             has_cluster_id: false,
+            ao: None,
+            keys: Vec::new(),
             channels: BTreeMap::new(),
         };
         for option in options {
@@ -290,7 +295,8 @@ impl<'a> Reader<'a> {
                 neighbor.set("password", password)
             }
             ["password", ..] => self.note(option, "its value is not in this file; put it in the peer's or the group's `password_file`"),
-            ["authentication", "ao"] | ["keys"] => self.note(option, OTHER_AUTHENTICATION),
+            ["authentication", kind @ ("ao" | "md5")] => session.ao = (kind == "ao").then_some(*option),
+            ["keys"] => session.keys.push(*option),
             ["bfd", ref mode @ ..] => {
                 neighbor.set("bfd.enabled", mode == ["graceful"] || switch(mode)?);
                 neighbor.set("bfd.graceful", mode == ["graceful"]);
@@ -339,6 +345,21 @@ impl<'a> Reader<'a> {
         if !session.has_address {
             let reason = "this peer is left out, as Stratus knows peers only by their addresses";
             return self.draft.note(neighbor.line, session.name, reason);
+        }
+        if let Some(statement) = session.ao.or(session.keys.first().copied()) {
+            let each = session.keys.iter().map(|it| keys::read(it, &self.scope));
+            let keys = each
+                .collect::<Option<Vec<_>>>()
+                .filter(|_| session.ao.is_some());
+            let name = neighbor.group.clone().unwrap_or("keys".to_owned());
+            let outcome = keys.ok_or(OTHER_AUTHENTICATION).and_then(|keys| {
+                (self.draft).set_key_chain(
+                    neighbor,
+                    &name,
+                    &Vec::from_iter(keys.into_iter().flatten()),
+                )
+            });
+            outcome.unwrap_or_else(|reason| self.note(&statement, reason));
         }
         let is_external =
             session.is_external || neighbor.asn.is_some_and(|it| Some(it) != session.local_asn);

@@ -1,6 +1,7 @@
 //! Junos's `protocols bgp`.
 
 mod as_path;
+mod keys;
 mod lines;
 mod policy;
 
@@ -51,6 +52,9 @@ struct Session<'a> {
     neighbor: Neighbor,
     is_external: Option<bool>,
     is_client: bool,
+    has_ao: bool,
+    /// The line that names its chain.
+    key_chain: Option<(&'a Line<'a>, &'a str)>,
     /// Each with its limit.
     families: BTreeMap<Family, Option<u32>>,
     chains: BTreeMap<&'a str, Vec<Setting<'a>>>,
@@ -149,6 +153,7 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
             session.inherit(levels.get(&level).map_or(&[], |it| it), &mut draft);
         }
         session.neighbor.restarts = restarts;
+        session.authenticate(&lines, &mut draft);
         session.finish(&options, &mut draft);
     }
     Ok(draft)
@@ -210,6 +215,8 @@ impl<'a> Session<'a> {
             neighbor,
             is_external: None,
             is_client: false,
+            has_ao: false,
+            key_chain: None,
             families: BTreeMap::from([(own, None)]),
             chains: BTreeMap::new(),
         }
@@ -223,6 +230,8 @@ impl<'a> Session<'a> {
                 .any(|(_, words)| words.first() == Some(&key))
         };
         self.chains.retain(|key, _| !has(key));
+        self.has_ao &= !has("authentication-algorithm");
+        self.key_chain.take_if(|_| has("authentication-key"));
         if has("family") {
             self.families.clear();
             self.neighbor.sent_paths.clear();
@@ -250,6 +259,14 @@ impl<'a> Session<'a> {
                 }
                 ["authentication-key"] => {
                     "the key has been taken out; put it in the peer's or the group's `password_file`"
+                }
+                ["authentication-key-chain", name] => {
+                    self.key_chain = Some((line, name));
+                    continue;
+                }
+                ["authentication-algorithm", "ao"] => {
+                    self.has_ao = true;
+                    continue;
                 }
                 ["authentication-key-chain" | "ipsec-sa", ..] => OTHER_AUTHENTICATION,
                 ["graceful-restart", "long-lived", ..] => UNKNOWN,
@@ -345,6 +362,24 @@ impl<'a> Session<'a> {
             [first, ..] => NEEDLESS.contains(&first).then_some(())?,
         }
         Some(())
+    }
+
+    /// A chain without TCP-AO goes into a TCP option that only Junos and IOS XR have.
+    fn authenticate(&mut self, lines: &[Line<'a>], draft: &mut Draft) {
+        let Some((line, name)) = self.key_chain else {
+            return;
+        };
+        let read = keys::read(name, lines).filter(|_| self.has_ao);
+        let outcome = read.ok_or(OTHER_AUTHENTICATION).and_then(|(keys, numbers)| {
+            draft.set_key_chain(&mut self.neighbor, name, &keys)?;
+            draft.unrelated.retain(|it| !numbers.contains(it));
+            match keys.iter().all(|it| it.secret.is_some()) {
+                true => Ok(()),
+                false => Err("the chain is imported, but its secrets are encrypted; put each into its `password_file`"),
+            }
+        });
+        outcome
+            .unwrap_or_else(|reason| draft.note(line.number, &line.words[2..].join(" "), reason));
     }
 
     fn finish(mut self, options: &Options<'a>, draft: &mut Draft) {

@@ -33,6 +33,7 @@ use wire::{
 
 use super::probes::Probe;
 use super::relay::Relayed;
+use crate::authentication::Reply;
 use crate::clock::RELAY_TIME;
 use crate::directory::{Directory, Flow};
 use crate::rack_peers::{Arrival, RackPeers};
@@ -251,15 +252,14 @@ impl VipPort {
     fn answer_with_cookie(&mut self, frame: &[u8], packet: &Packet<'_>, peer: &Peer) {
         let syn = &packet.segment;
         if syn.dst.port() == BGP_PORT
-            && let Ok(signed_with) = segments::check(packet, Some(peer))
+            && let Ok(reply) = Reply::to(packet, peer, None)
             && self.directory.has_room_for(syn.src.ip()).is_ok()
             && let Some(key) = self.directory.cookie_key(Flow::new(syn.dst, syn.src))
         {
             let mtu = segments::mtu_for(peer, syn.src.ip(), self.forwarding_table().interface.mtu);
-            let password = signed_with.map(AsRef::as_ref);
-            let answer = key.answer(syn, tcp_settings(signed_with, mtu));
+            let cookie = key.answer(syn, tcp_settings(reply.key, mtu));
             self.port
-                .reply(frame, answer, TTL, password, &mut self.outgoing);
+                .reply(frame, cookie, TTL, reply.signing(), &mut self.outgoing);
         }
     }
 

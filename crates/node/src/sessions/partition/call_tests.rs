@@ -109,7 +109,7 @@ impl Call {
             gateways: Vec::new(),
             on_link: Vec::new(),
         });
-        let frame = port.frames_to_relay(transmit, 64, self.password)[0].to_vec();
+        let frame = port.frames_to_relay(transmit, 64, self.password.map(Into::into))[0].to_vec();
         let packet = wire::Inbound::Tcp(port.segment_in(&frame, true).unwrap());
         self.worker.slots().handle_packet(packet, self.now);
     }

@@ -36,12 +36,13 @@ pub(super) fn settle(
             rival.fsm.note_ending(bmp::Ending::PeerClosed);
             return sessions[newcomer].accept_open(agreed);
         }
-        if rival.fsm.established().is_some() {
+        let is_forgotten = rival.is_forgotten();
+        if rival.fsm.established().is_some() && !is_forgotten {
             // Perhaps the peer has restarted. If so, its next try should find the way clear.
             rival.probe(now);
             return sessions[newcomer].fsm.notify(&lost, None);
         }
-        if rival.replica.origin.dialed != dialed && dialed != we_win {
+        if rival.replica.origin.dialed != dialed && dialed != we_win && !is_forgotten {
             return sessions[newcomer].fsm.notify(&lost, None);
         }
         rival.fsm.notify(&lost, None);

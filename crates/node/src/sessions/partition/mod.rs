@@ -24,6 +24,8 @@
 //! | `transmit` | build packets |
 //! | `following` | parse input as a standby |
 
+#[cfg(test)]
+mod ao_tests;
 mod barrier;
 #[cfg(test)]
 mod call_tests;

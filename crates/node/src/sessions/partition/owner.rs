@@ -22,12 +22,13 @@ use super::output::Output;
 use super::reads::Answer;
 use super::sessions::Sessions;
 use super::withholding::Withholding;
+use crate::authentication::{Reply, streams_of};
 use crate::clock::{REPEAT_INTERVAL, Tick, WallClock};
 use crate::directory::{Directory, Flow};
 use crate::flow::ack_pause::Held;
 use crate::messages::feed::{Feed, Read};
 use crate::messages::{Ticket, ToExporting};
-use crate::segments::{self, BGP_PORT, Outbound, Refusal};
+use crate::segments::{BGP_PORT, Outbound, Refusal};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
 use crate::sessions::read_indexes::ReadIndexes;
@@ -205,7 +206,8 @@ impl Owner {
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
-        let key = segments::check(packet, Some(peer))?;
+        let reply = Reply::to(packet, peer, self.former_streams(segment))?;
+        let key = reply.key;
         // Until the journal has the end of a connection, none may follow it between the same ports.
         // The next owner would take the old one up, and the peer would send no second reset.
         let is_in_the_way = |it: &Session| {
@@ -224,7 +226,7 @@ impl Owner {
         } else if segment.is_syn() && segment.dst.port() == BGP_PORT && may_call() {
             directory.has_room_for(segment.src.ip())?;
             if let Some(cookie) = self.handshakes.accept(segment, (peer, key), mtu, rng, now) {
-                out.packets.push(Outbound::signed(cookie, key));
+                out.packets.push(Outbound::Segment(cookie, reply.signing()));
             }
         } else if let Some(live) = self.sessions.find(segment.src.ip(), is_live)
             && self.handshakes.is_cookie(segment)
@@ -237,10 +239,27 @@ impl Owner {
             && self.resets_allowed > 0
         {
             self.resets_allowed -= 1;
-            self.resets
-                .push_back((self.journal.last() + 1, Outbound::signed(reset, key)));
+            self.resets.push_back((
+                self.journal.last() + 1,
+                Outbound::Segment(reset, reply.signing()),
+            ));
         }
         Ok(())
+    }
+
+    /// Those of the last connection between a segment's ports, without which TCP-AO cannot answer it.
+    fn former_streams(&self, segment: &tcp::Segment<'_>) -> Option<ao::Streams> {
+        let (local, remote) = (segment.dst, segment.src);
+        let is_it =
+            |it: &Session| (it.transport.tcp.local(), it.transport.tcp.remote()) == (local, remote);
+        let ending = || {
+            Some(streams_of(
+                &self.sessions[self.sessions.find(remote.ip(), is_it)?]
+                    .transport
+                    .tcp,
+            ))
+        };
+        self.handshakes.streams(local, remote).or_else(ending)
     }
 
     /// Runs the timers that are due.
@@ -449,7 +468,9 @@ impl Owner {
                     continue;
                 };
                 if let Record::Closed = record {
-                    deferred_free.add(self.sessions.remove(at).finish(&mut out.packets).routes);
+                    let session = self.sessions.remove(at);
+                    self.handshakes.remember(&session.transport);
+                    deferred_free.add(session.finish(&mut out.packets).routes);
                     continue;
                 }
                 if let Record::Inherited(old) = record {

@@ -5,10 +5,11 @@
 //!
 //! Only a few are remembered. Further SYNs get a cookie, so no flood pushes a real peer out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
+use ao::Streams;
 use cluster::SlotId;
 use config::{Config, Key, Peer};
 use ipnet::IpNet;
@@ -19,6 +20,8 @@ use tcp::{Connection, CookieKey, Event, Segment, TagKey, Transmit};
 use wire::Packet;
 
 use super::signer::Signer;
+use super::transport::Transport;
+use crate::authentication::streams_of;
 use crate::directory::TAGGING_SLOT;
 use crate::segments::{BGP_PORT, Outbound, mtu_for, tcp_settings};
 use crate::sessions::journal::{Batch, Origin, Record};
@@ -27,6 +30,9 @@ use crate::view::View;
 /// So many incoming handshakes are remembered at once. Every step looks at each.
 const PER_PEER: usize = 4;
 const PER_SLOT: usize = 16;
+
+/// So many connections with TCP-AO can still be reset after their end.
+const MOST_ENDED: usize = 64;
 
 /// A cookie is good for one to two of these.
 const KEY_LIFETIME: Duration = Duration::from_secs(60);
@@ -56,6 +62,8 @@ pub(crate) struct Handshakes {
     spent: [BTreeSet<u32>; 2],
     /// Those that have had their one cookie beyond the limit of the present key, by entry.
     spenders: BTreeMap<IpNet, BTreeSet<IpAddr>>,
+    /// By our end and the peer's, the last first. A peer that has missed our reset must be sent another.
+    ended: VecDeque<([SocketAddr; 2], Streams)>,
 }
 
 pub(crate) struct Handshake {
@@ -75,7 +83,7 @@ impl Handshake {
         self.tcp.disowns(segment)
     }
 
-    /// The packet is signed with `key`.
+    /// The packet is to be answered with `key`.
     pub(crate) fn handle_packet(&mut self, packet: &Packet<'_>, key: Option<&Key>, now: Instant) {
         self.signer = Signer::new(key);
         let before = self.tcp.headway();
@@ -89,6 +97,22 @@ impl Handshake {
 impl Handshakes {
     pub(crate) fn find(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<&mut Handshake> {
         (self.list.iter_mut()).find(|it| (it.tcp.local(), it.tcp.remote()) == (local, remote))
+    }
+
+    /// Those of the handshake between these ports, or else of the last connection.
+    pub(crate) fn streams(&self, local: SocketAddr, remote: SocketAddr) -> Option<Streams> {
+        let opening =
+            (self.list.iter()).map(|it| ([it.tcp.local(), it.tcp.remote()], streams_of(&it.tcp)));
+        let mut all = opening.chain(self.ended.iter().copied());
+        all.find(|it| it.0 == [local, remote]).map(|it| it.1)
+    }
+
+    /// Takes note of a connection that has ended.
+    pub(crate) fn remember(&mut self, Transport { tcp, signer, .. }: &Transport) {
+        if signer.has_ao() {
+            self.ended.truncate(MOST_ENDED - 1);
+            (self.ended).push_front(([tcp.local(), tcp.remote()], streams_of(tcp)));
+        }
     }
 
     /// Takes a SYN. Returns the answer if that is a cookie, and nothing is remembered.
@@ -324,7 +348,7 @@ impl Handshakes {
             let had = out.len();
             while let Some(transmit) = tcp.poll_transmit(now) {
                 signer.configure(config.peer(tcp.remote().ip()));
-                signer.sign(transmit, false, out, now);
+                signer.sign(transmit, streams_of(tcp), false, out, now);
             }
             if let Some(turn) = tcp.stalls().checked_sub(1) {
                 let segments = out.split_off(had).into_iter();

@@ -19,6 +19,7 @@ pub(super) fn conduct(replica: &Replica, fsm: &Fsm, peer: Option<&Peer>) -> Cond
         ttl: replica.ttl.filter(|_| fsm.has_connection()),
         bfd_ttl: (replica.bfd.as_ref().map(|it| it.theirs.ttl)).filter(|_| fsm.has_connection()),
         key_id: (replica.origin.key.as_ref()).and_then(|key| peer?.group.keys.as_ref()?.id_of(key)),
+        peer_key_id: None,
         stalled_s: stalled_s(replica),
         long_lived: offer.unwrap_or_default().families(),
     }

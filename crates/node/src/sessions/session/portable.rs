@@ -71,10 +71,12 @@ impl Replica {
             Phase::Closing(reason) => (State::Closing, reason.as_str()),
         };
         let families = phase.routing().map(|it| it.dialect.families);
+        let required = [
+            (faults.has_spare_bits).then_some(handover::FLOWSPEC_SPARE_BITS),
+            origin.ao_key().map(|_| handover::TCP_AO),
+        ];
         handover::Session {
-            requires: Vec::from_iter(
-                (faults.has_spare_bits).then(|| handover::FLOWSPEC_SPARE_BITS.to_owned()),
-            ),
+            requires: Vec::from_iter(required.into_iter().flatten().map(str::to_owned)),
             state: state.into(),
             connection: Some(self.write_connection(acked)),
             our_open: origin.open.encode().into(),
@@ -131,7 +133,8 @@ impl Replica {
             local_scale: local_scale.into(),
             remote_scale: remote_scale.into(),
             sack,
-            md5_key: (key.as_ref()).map(|Key::Md5(secret)| Bytes::copy_from_slice(secret)),
+            md5_key: (key.as_ref().and_then(Key::md5)).map(|secret| Bytes::copy_from_slice(secret)),
+            ao_key: self.origin.ao_key().map(write_ao_key),
             is_dialed: *dialed,
             parsed,
             input: Bytes::copy_from_slice(self.input.from(parsed)),
@@ -255,8 +258,34 @@ fn read_origin(it: &handover::Connection, our_open: &[u8], config: &Config) -> R
         tcp,
         dialed: it.is_dialed,
         open,
-        key: it.md5_key.as_deref().map(|secret| Key::Md5(secret.into())),
+        key: match &it.ao_key {
+            Some(key) => Some(read_ao_key(key)?),
+            None => it.md5_key.as_deref().map(|secret| Key::Md5(secret.into())),
+        },
     })
+}
+
+fn write_ao_key(key: &ao::MasterKey) -> handover::AoKey {
+    handover::AoKey {
+        algorithm: key.algorithm.name().to_owned(),
+        secret: Bytes::copy_from_slice(&key.secret),
+        send_id: key.send_id.into(),
+        receive_id: key.receive_id.into(),
+        covers_options: key.covers_options,
+    }
+}
+
+fn read_ao_key(key: &handover::AoKey) -> Result<Key> {
+    let algorithm = (ao::Algorithm::ALL.into_iter()).find(|it| it.name() == key.algorithm);
+    let unknown = || refused(format!("this release cannot sign with {:?}", key.algorithm));
+    let key = ao::MasterKey {
+        algorithm: algorithm.ok_or_else(unknown)?,
+        secret: key.secret.to_vec(),
+        send_id: narrow(key.send_id)?,
+        receive_id: narrow(key.receive_id)?,
+        covers_options: key.covers_options,
+    };
+    Ok(Key::Ao(key.into()))
 }
 
 fn write_timers(clocks: &Clocks) -> handover::Timers {

@@ -177,7 +177,7 @@ fn work(text: &mut Text, stats: &Stats) {
         ("needless_routes_total", count.needless_routes, "Routes and withdrawals that a stalled peer may not have needed"),
         ("contained_bugs_total", count.contained_bugs, "Panics, endless loops and crashes that input caused"),
         ("refused_packets_total", count.refused_packets, "Packets that were from no peer, damaged or forged"),
-        ("bad_signatures_total", count.bad_signatures, "Packets that TCP-MD5 refused"),
+        ("bad_signatures_total", count.bad_signatures, "Packets that TCP-MD5 or TCP-AO refused"),
         ("bfd_downs_total", count.bfd_downs, "BFD sessions with peers that were up and went down"),
         ("low_ttls_total", count.low_ttls, "Packets that GTSM refused"),
     ]);

@@ -1,10 +1,11 @@
-//! A peer changes its TCP-MD5 key on a live connection.
+//! A peer changes its TCP-MD5 or TCP-AO key on a live connection.
 
 use std::cell::Cell;
 
 use super::tell;
 use crate::{
     check::require,
+    peer::Farewell,
     plan::Plan,
     script::keys::HEARD_WITHIN,
     time::{micros, millis, seconds},
@@ -17,8 +18,23 @@ fn all_sign(plan: &mut Plan) {
     (plan.peers.iter_mut()).for_each(|it| it.extras.signs = true);
 }
 
+/// Their own sequence numbers wrap within their first 2,000 bytes.
+fn all_have_ao(plan: &mut Plan) {
+    all_sign(plan);
+    (plan.peers.iter_mut()).for_each(|it| it.extras.prefers_ao = true);
+}
+
 #[test]
 fn a_session_outlives_its_owner_at_each_step_of_a_change() {
+    die_at_each_step(all_sign);
+}
+
+#[test]
+fn a_session_outlives_its_owner_at_each_step_of_a_rollover() {
+    die_at_each_step(all_have_ao);
+}
+
+fn die_at_each_step(sign: fn(&mut Plan)) {
     // The owner dies before the peer has used its new key, with the record on its way, and after it.
     const DEATHS: [(usize, u64); 5] = [
         (CLIENT, 0),
@@ -28,7 +44,7 @@ fn a_session_outlives_its_owner_at_each_step_of_a_change() {
         (CLIENT, 300_000),
     ];
     let tellings = Cell::new(0);
-    tell(3, all_sign, |script| {
+    tell(3, sign, |script| {
         let (peer, delay) = DEATHS[tellings.replace(tellings.get() + 1) % DEATHS.len()];
         script.die_while_chain_becomes(&[0, 1])?;
         script.set_chain(&[0, 1])?;
@@ -53,8 +69,17 @@ fn a_session_outlives_its_owner_at_each_step_of_a_change() {
 /// Routers log each wrong signature.
 #[test]
 fn a_successor_signs_with_the_new_key_at_once() {
-    tell(3, all_sign, |script| {
-        script.set_chain(&[0, 1, 2])?;
+    die_after_a_change(all_sign, &[0, 1, 2]);
+}
+
+#[test]
+fn a_successor_signs_with_the_key_that_was_asked_for_at_once() {
+    die_after_a_change(all_have_ao, &[0, 1]);
+}
+
+fn die_after_a_change(sign: fn(&mut Plan), chain: &[usize]) {
+    tell(3, sign, |script| {
+        script.set_chain(chain)?;
         script.world.peers[CLIENT].change_key(1);
         script.world.run_for(HEARD_WITHIN)?;
         let guesses = script.world.wrongly_signed;
@@ -92,8 +117,13 @@ fn a_quiet_client_that_has_changed_gets_its_routes_after_one_timeout() {
 
 #[test]
 fn a_peer_is_called_with_each_key() {
+    call_with_each_key(all_sign);
+    call_with_each_key(all_have_ao);
+}
+
+fn call_with_each_key(sign: fn(&mut Plan)) {
     let listens = |plan: &mut Plan| {
-        all_sign(plan);
+        sign(plan);
         plan.revisions[0].chain = vec![0, 1, 2];
         for (peer, key) in plan.peers.iter_mut().zip([0, 1, 2, 1]) {
             (peer.listens, peer.extras.key) = (true, key);
@@ -101,4 +131,17 @@ fn a_peer_is_called_with_each_key() {
     };
     // A story begins when every peer has its session and its routes.
     tell(3, listens, |script| script.world.run_for(seconds(10)));
+}
+
+/// It cannot sign a reset for the connection that it has forgotten.
+#[test]
+fn a_peer_with_tcp_ao_that_has_rebooted_need_not_wait_for_the_hold_time() {
+    let is_patient = |plan: &mut Plan| {
+        all_have_ao(plan);
+        plan.peers[CLIENT].hold_time = 90;
+    };
+    tell(3, is_patient, |script| {
+        (script.world).act(CLIENT, |peer, at| peer.leave(Farewell::Silence, at))?;
+        script.wait_at_most(seconds(10), |world| world.compare_tables_except(&[]))
+    });
 }
