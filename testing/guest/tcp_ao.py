@@ -77,7 +77,7 @@ class Operator:
         return self._output[-1]
 
     def set_keys(self, ids, preferred):
-        chain = re.compile(r"\[key_chain.pes\].*# The end", re.S)
+        chain = re.compile(r"\[key_chain.pes\].*# The end", re.DOTALL)
         file, shown = pathlib.Path(self._lab.files, "shown.toml"), cli(self._lab, "config", "show", node=self._asked).stdout
         file.write_text(chain.sub(chain.search(configuration(ids, preferred))[0], shown))
         self._output += [shown, said(cli(self._lab, "config", "apply", file, node=self._asked))]
@@ -92,7 +92,7 @@ class Operator:
         return settle(self._lab)
 
     def hand_over(self):
-        done = subprocess.run([LAB, "fault", "upgrade"], capture_output=True, text=True)
+        done = subprocess.run([LAB, "fault", "upgrade"], check=False, capture_output=True, text=True)
         self._asked = 3 if done.returncode == 0 else 0
         return said(done)
 
@@ -146,7 +146,7 @@ def connect_near_wrap(address):
 
 
 def gobgp(*words):
-    done = subprocess.run([f"{FOLDER}/gobgp", *words], capture_output=True, text=True)
+    done = subprocess.run([f"{FOLDER}/gobgp", *words], check=False, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout
 
@@ -271,7 +271,7 @@ def in_service(operator):
 
 
 def costs(operator):
-    """Each table is 8 MB, and goes to eight clients that only read."""
+    """Each table is 8 MB, and goes to seven clients that only read."""
     source = Speaker(f"{NETWORK}33", [V4], hold=0, connected=connect(f"{NETWORK}33", "hunter0"))
     padding = bytes([0xC0, 200, 200]) + bytes(200)
     for n in range(30_000):
@@ -280,7 +280,8 @@ def costs(operator):
     operator.set_keys([1, 2, 3], 1)
     time.sleep(10)
     kinds = {"nothing": None, "TCP-MD5": "hunter0", **{key.algorithm: key for key in map(KEYS.get, (1, 2, 3))}}
-    for name, key in list(kinds.items()) * 3:
+
+    def measure(name, key):
         addresses = [f"{NETWORK}{n + (34 if key == 'hunter0' else 20)}" for n in range(7 * bool(key))]
         before, since = operator.processor_s(), time.monotonic()
         clients = [Reader(it, [V4], hold=0, connected=connect(it, key)) for it in addresses]
@@ -289,6 +290,9 @@ def costs(operator):
         for it in clients:
             it.hang_up(reset=True)
         time.sleep(1)
+
+    for it in list(kinds.items()) * 3:
+        measure(*it)
     return []
 
 
