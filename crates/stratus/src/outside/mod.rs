@@ -1,15 +1,10 @@
 //! The thread that fetches [ROAs and costs](rib::roas_and_costs), on the one node that writes them.
 //!
-//! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
-//! has a `watch` on the BGP-LS routes, and takes a `snapshot` of them, in which `topology` finds shortest paths.
-//! `losses` tells what has left the IGP from what has only left the feed.
-//! `roas` and `costs` say what the ROAs and costs should be, and the difference goes to the log.
+//! It gives [`inputs`] its sockets, files and clocks. `roas` and `costs` say what the ROAs and costs should be,
+//! and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
-mod link_state;
-mod losses;
-mod notify;
 mod producers;
 mod questions;
 mod relay;
@@ -18,8 +13,6 @@ mod rtr;
 mod saved;
 mod saved_costs;
 mod snapshot;
-mod topology;
-mod watch;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -80,7 +73,12 @@ pub(crate) fn start(
             term: writer.term,
             topic,
         };
-        let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
+        let of_roas = |it: &Writer| {
+            (
+                it.config.rpki.clone(),
+                inputs::roas::most_roas(it.budget_bytes),
+            )
+        };
         let of_costs = |it: &Writer| (it.config.learns_igp(), it.budget_bytes);
         crate::runtime::runtime()?.block_on(async {
             tokio::join!(

@@ -11,7 +11,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use rib::roas_and_costs::{RoaState, RoaSummary, RoaTable};
+use inputs::roas::Saved;
+use rib::roas_and_costs::{RoaState, RoaSummary};
 use rib::{LogIndex, RoasAndCosts};
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -29,12 +30,6 @@ pub(super) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// These spare the disk. A million ROAs are saved about every seven minutes.
 const BETWEEN_SAVES: Duration = Duration::from_secs(1);
 const WRITTEN_BYTES_PER_S: u64 = 50_000;
-
-pub(super) struct Saved {
-    pub(super) table: RoaTable,
-    pub(super) refreshed_at: u64,
-    pub(super) expire_interval_s: u64,
-}
 
 /// This node's file, and the thread that keeps it up with the log.
 pub(super) struct Disk {
@@ -106,7 +101,7 @@ fn encode(roas_and_costs: &RoasAndCosts, summary: &RoaSummary) -> Vec<u8> {
         summary.refreshed_at as u32,
         summary.expire_interval_s as u32,
     );
-    rtr::response(roas_and_costs.roas(), serial, expire_s)
+    inputs::rtr::response(roas_and_costs.roas(), serial, expire_s)
 }
 
 pub(super) fn write(data_dir: &Path, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
@@ -135,7 +130,7 @@ pub(super) async fn open(data_dir: &Path) -> Option<(u32, impl Stream + Send + u
         warn!(%error, "cannot read the saved ROAs");
     }
     let response = response.ok()?;
-    let refreshed_at = rtr::serial_of(&response)?;
+    let refreshed_at = inputs::rtr::serial_of(&response)?;
     Some((
         refreshed_at,
         tokio::io::join(Cursor::new(response), tokio::io::sink()),
@@ -162,18 +157,21 @@ pub(super) async fn newest(nodes: &Nodes, data_dir: &Path, most_roas: usize) -> 
 }
 
 async fn load(stream: impl Stream, most_roas: usize) -> io::Result<Saved> {
-    let mut connection = rtr::Connection::new(stream, most_roas);
-    connection.query().await?;
+    let mut connection = rtr::Connection::new(stream, most_roas, Duration::MAX);
+    let end = connection.next_refresh().await?;
     Ok(Saved {
-        refreshed_at: connection.serial().into(),
-        expire_interval_s: connection.timing.expire.into(),
-        table: connection.table,
+        refreshed_at: end.serial.into(),
+        expire_interval_s: end.expire_s.into(),
+        table: connection.client.table,
     })
 }
 
 #[tokio::test]
 async fn saved_roas_are_found_again_and_a_damaged_file_counts_as_none() {
-    let (folder, mut table) = (tempfile::tempdir().unwrap(), RoaTable::default());
+    let (folder, mut table) = (
+        tempfile::tempdir().unwrap(),
+        rib::roas_and_costs::RoaTable::default(),
+    );
     for (prefix, max_length, asn) in [("192.0.2.0/24", 25, 1), ("2001:db8::1/128", 128, 70_000)] {
         let prefix = prefix.parse().unwrap();
         (table.update(

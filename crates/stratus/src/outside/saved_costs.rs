@@ -66,17 +66,6 @@ pub(super) async fn newest(nodes: &Nodes, data_dir: &Path, roots: &Roots) -> Opt
     aside(move || decode(&bytes, &roots)).await?
 }
 
-/// Completes costs that lack some producer's part with the `restored` ones, which lose the prefixes that are back.
-pub(super) fn fill_gaps(mut table: CostTable, restored: Option<&mut CostTable>) -> CostTable {
-    table.extent = Extent::Partial;
-    if let Some(restored) = restored.filter(|it| it.columns == table.columns) {
-        restored.rows.retain(|it, _| !table.rows.contains_key(it));
-        table.rows.extend(restored.rows.clone());
-        table.extent = Extent::Restored;
-    }
-    table
-}
-
 pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
     let (mut seen, mut checksum) = (LogIndex(0), None);
     let (mut is_removed, mut has_failed) = (false, false);
@@ -118,6 +107,8 @@ pub(super) async fn keep_saved(handle: &Handle, data_dir: &Path) {
 
 #[test]
 fn bug_1339_saved_costs_fill_the_gaps_of_partial_ones() {
+    use inputs::igp::fill_gaps;
+
     let own = config::LocationId::OWN;
     let address = |host| std::net::IpAddr::from([10, 0, 0, host]);
     let table = |rows: &[(u8, u32)]| CostTable {

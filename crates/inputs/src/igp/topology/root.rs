@@ -8,7 +8,7 @@ use petgraph::unionfind::UnionFind;
 use petgraph::visit::EdgeRef;
 
 use super::{Advertiser, Topology};
-use crate::outside::link_state::{Node, Origin};
+use crate::igp::link_state::{Node, Origin};
 
 /// The connected components of the graph.
 struct Components {
@@ -53,7 +53,7 @@ impl Topology {
 
     /// Whether the root's component reports a link that a larger one does not report back. Routers that
     /// have died together leave that behind. So does a link that is coming up, so it proves no death.
-    pub(in crate::outside) fn is_root_disowned(&self, routers: &[IpAddr]) -> bool {
+    pub(in crate::igp) fn is_root_disowned(&self, routers: &[IpAddr]) -> bool {
         let graph = self.graph();
         let parts = Components::new(&graph, &self.nodes);
         (self.own_root(&graph, routers)).is_some_and(|(_, root)| self.is_disowned(&parts, root))

@@ -1,7 +1,7 @@
 use config::LocationId;
 
 use super::*;
-use crate::outside::link_state::*;
+use crate::igp::link_state::*;
 
 fn tlv(kind: u16, value: &[u8]) -> Vec<u8> {
     [

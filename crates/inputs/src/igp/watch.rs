@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use config::Config;
-use node::{Producer, Writer};
 use rib::PolicyVersion;
-use tokio::time::Instant;
+use rib::roas_and_costs::Producer;
 
-pub(super) const POLL: Duration = Duration::from_millis(20);
+use super::Cluster;
+
+/// How often the learner is polled.
+pub const POLL: Duration = Duration::from_millis(20);
 /// The routes are read when they have not changed between two looks, or after this long.
-pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(1);
+pub const LONGEST_DELAY: Duration = Duration::from_secs(1);
 /// A new producer's table counts as whole when nothing has changed for this long after its End-of-RIB.
 const QUIET_AFTER_END: Duration = Duration::from_secs(1);
 /// The same for one that sends none. With End-of-RIB, this long after it is enough even without quiet.
@@ -128,13 +130,13 @@ pub(super) struct ImportWatch {
 
 impl ImportWatch {
     /// Whether all shards go by the same rules, and have since the last call.
-    pub(super) fn is_uniform(&mut self, writer: &Writer) -> bool {
+    pub(super) fn is_uniform(&mut self, cluster: &Cluster) -> bool {
         let goes_on = self.uniform.take().is_some_and(|(version, config)| {
-            version == writer.version
-                || version.0 + 1 == writer.version.0 && rules(&config) == rules(&writer.config)
+            version == cluster.version
+                || version.0 + 1 == cluster.version.0 && rules(&config) == rules(&cluster.config)
         });
-        self.uniform =
-            (goes_on || writer.has_reached_config).then(|| (writer.version, writer.config.clone()));
+        self.uniform = (goes_on || cluster.has_reached_config)
+            .then(|| (cluster.version, cluster.config.clone()));
         goes_on
     }
 }
