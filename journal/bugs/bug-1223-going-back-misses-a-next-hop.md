@@ -8,7 +8,7 @@
 
 **The fix.** The fact now travels as an entry of a list that 0.2.0 passes on. The default membership, which no table has, is corrected as in [bug 919](bug-919-default-points-at-its-receiver.md).
 
-**The test.** `going_back_misses_a_memberships_next_hop.py`, which needs the real 0.2.0.
+**The test.** A hand-over with 0.2.0 is now refused: `hand_over_refuses_0_2_0.py`.
 
 **The cost.** Going back with reflected memberships on IPv6 sessions needs `--allow-differences`.
 

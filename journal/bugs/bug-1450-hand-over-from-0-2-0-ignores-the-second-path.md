@@ -8,6 +8,6 @@
 
 **The fix.** The command fills them in from the file of `--from`.
 
-**The test.** The case `hand_over_from_0_2_0_ignores_the_second_path.py`.
+**The test.** A hand-over with 0.2.0 is now refused, and this fix is gone: `hand_over_refuses_0_2_0.py`.
 
 **The cost.** None.

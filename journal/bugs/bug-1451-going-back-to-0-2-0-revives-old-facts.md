@@ -9,7 +9,7 @@
 **The fix.** For costs, the speaking cluster says whether its feed is complete, and 0.2.0 is handed sessions only then. For ROAs, the command asks 0.2.0's API for `/v1/rpki`, and waits unless that says `current`.
 It tries every `api` in the file, with the tokens beside the certificates, and checks the cluster's id first, as another cluster may answer on loopback. If it reaches none, the operator must look, and add `--no-rpki-check`.
 
-**The test.** `a_release_that_names_no_kinds_takes_over_only_while_the_feed_is_up`, and the case `going_back_to_0_2_0_revives_old_facts.py`, also with `HOW=back`.
+**The test.** A hand-over with 0.2.0 is now refused, and this fix is gone: `hand_over_refuses_0_2_0.py`.
 By hand, the way back worked with an API on loopback, with one on another machine, and with the flag.
 
 **The cost.** Going back waits for the feed and for a cache. With `[rpki]` and APIs on loopback, it must be run on a node of the cluster that runs 0.2.0, or with the flag.

@@ -281,7 +281,6 @@ pub fn with_pins_replaced(text: String, pins: &BTreeMap<IpAddr, [u8; 6]>) -> Opt
     let mut document = text.parse().ok()?;
     let before = pinned(&mut document);
     drop_unused_pins(&mut document)?;
-    // Release 0.2.0 would refuse to take back a configuration that has gained pins.
     if pinned(&mut document) != before {
         set_pins(
             &mut document,

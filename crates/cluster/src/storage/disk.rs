@@ -333,7 +333,12 @@ mod tests {
             secrets.note_saved();
             secrets.pending = Some(crate::storage::secrets::Secret::draw([entropy; 16], *stamp));
         }
-        let (bytes, end) = (file.to_bytes(), postcard::to_stdvec(&file.record.secrets));
+        let mut with_copies = file.clone();
+        (file.record.secrets).copy_into(&mut with_copies.record.releases);
+        let (bytes, end) = (
+            with_copies.to_bytes(),
+            postcard::to_stdvec(&file.record.secrets),
+        );
         let resaved = sealed(&bytes[..bytes.len() - 8 - end.unwrap().len()], 5);
         for found in [&bytes[..], &resaved] {
             assert_eq!(DiskFile::decode(found).as_ref(), Ok(&file));

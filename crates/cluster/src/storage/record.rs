@@ -238,7 +238,6 @@ impl DiskFile {
     /// The contents of the file.
     pub fn to_bytes(&self) -> Bytes {
         let mut record = self.record.clone();
-        record.secrets.copy_into(&mut record.releases);
         let forced_drains = std::mem::take(&mut record.forced_drains);
         let mut bytes = postcard::to_stdvec(&record).expect("a record is plain data");
         assert_eq!(bytes.pop(), Some(0), "a record ends with the forced drains");

@@ -18,8 +18,6 @@ use crate::settings::Stamp;
 
 /// A disk that has missed more removals than this must be emptied.
 const KEPT: usize = 1024;
-/// The same if the cluster has run release 0.2.0 meanwhile.
-const KEPT_THROUGH_DOWNGRADE: usize = 32;
 /// No log has these entries, so they tell a secret from a release.
 const SAVED_MARK: LogIndex = LogIndex(u64::MAX);
 const PENDING_MARK: LogIndex = LogIndex(u64::MAX - 1);
@@ -59,17 +57,16 @@ pub(crate) struct Secrets {
 }
 
 impl Secrets {
-    /// Release 0.2.0 drops the secrets of a record, but carries its releases from the quarantine on. So on a disk
-    /// the newest secrets stand among those too, each as an address that no peer has.
+    /// Puts copies among the releases from the quarantine, as 4833e38c does on its disks.
+    #[cfg(test)]
     pub(crate) fn copy_into(&self, releases: &mut Releases) {
-        let older = self.saved.len().saturating_sub(KEPT_THROUGH_DOWNGRADE);
-        let saved = self.saved.range(older..).map(|it| (it, SAVED_MARK));
+        let saved = self.saved.iter().map(|it| (it, SAVED_MARK));
         let all = saved.chain(self.pending.iter().map(|it| (it, PENDING_MARK)));
         (releases.0).extend(all.map(|(it, mark)| (it.value.into(), it.label, mark)));
     }
 
-    /// Takes those copies out again. They are all that is left if a release has saved the record that draws
-    /// no secret. That may have removed nodes if the voters have changed.
+    /// Takes out the copies that 4833e38c saves among the releases, each as an address that no peer has. They are
+    /// all that is left if 0.2.0 has saved the record since. That may have removed nodes if the voters have changed.
     pub(crate) fn take_from(releases: &mut Releases, stamp: Stamp) -> Secrets {
         let mut secrets = Secrets {
             is_due: stamp.lists > Stamp::CREATED.lists,

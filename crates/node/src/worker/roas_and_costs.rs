@@ -55,7 +55,7 @@ impl Worker {
 
     /// The [kinds](handover::facts) that the configuration asks for, each with whether this thread's shards go by it.
     pub fn wanted_roas_and_costs(&self) -> Vec<(&'static str, bool)> {
-        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, CURRENT_ROAS, FEED, ROAS};
+        use handover::facts::{APPLIED, COSTS, CURRENT_COSTS, CURRENT_ROAS, ROAS};
         let decider = self.deciding.as_ref().and_then(|it| it.stage.decider());
         let Some(((view, decider), roas_and_costs)) = decider.zip(self.roas_and_costs()) else {
             return vec![(APPLIED, false)];
@@ -78,9 +78,8 @@ impl Worker {
             let is_current = roas_and_costs
                 .cost_summary()
                 .is_some_and(|it| it.frozen.is_none());
-            match view.map.cluster_mode.speaks() {
-                false => kinds.extend(has_costs.then_some((CURRENT_COSTS, is_current))),
-                true => kinds.extend(is_current.then_some((FEED, true))),
+            if has_costs && !view.map.cluster_mode.speaks() {
+                kinds.push((CURRENT_COSTS, is_current));
             }
         }
         kinds

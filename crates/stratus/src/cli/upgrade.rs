@@ -1,16 +1,11 @@
-//! The commands that move the sessions to another cluster. They use a node's key, and the API only of release 0.2.0.
+//! The commands that move the sessions to another cluster. They use a node's key, and not the API.
 
-use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::Context;
 use clap::{Args, Subcommand};
-use futures_util::future::select_ok;
-use serde_json::Value;
 
 use super::args::Connection;
-use crate::upgrade::command::{self, AskRpki, MOST_DIFFERENCES, Order, Outcome};
-
-const API_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::upgrade::command::{self, MOST_DIFFERENCES, Order, Outcome};
 
 #[derive(Subcommand)]
 pub(super) enum Upgrade {
@@ -64,9 +59,6 @@ pub(super) struct Clusters {
     /// Give up after this time, such as 90s or 5m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10m")]
     timeout: Duration,
-    /// Do not ask the API of a silent cluster of release 0.2.0 whether its RPKI caches work
-    #[arg(long)]
-    no_rpki_check: bool,
 }
 
 pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<()> {
@@ -94,10 +86,7 @@ pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<(
             });
         }
     };
-    let file = it.to.clone();
-    let ask: Box<AskRpki> = Box::new(move |id| Box::pin(rpki_state(file.clone(), id)));
     let order = Order {
-        rpki_state: (!it.no_rpki_check).then_some(ask),
         old: (it.from, it.from_node.unwrap_or(it.node.clone())),
         new: (it.to, it.node),
         is_check,
@@ -115,47 +104,6 @@ pub(super) async fn upgrade(api: &Connection, what: Upgrade) -> anyhow::Result<(
          add --allow-differences, with {MOST_DIFFERENCES} at most"
     );
     Ok(())
-}
-
-/// Asks any node in the `file` that can be reached. What answers on loopback may be of another cluster than `id`.
-async fn rpki_state(file: PathBuf, id: String) -> anyhow::Result<String> {
-    let config = config::Config::load_old(&file, usize::MAX)?;
-    let ask = async |api: SocketAddr| {
-        let node = Connection {
-            api,
-            credentials: (!api.ip().is_loopback()).then(|| config.certificates.clone()),
-            socket: None,
-            json: true,
-            names_both: false,
-        };
-        let cluster: Value = node.get("/v1/cluster").fetch().await?;
-        anyhow::ensure!(cluster["id"] == *id, "another cluster answers");
-        let rpki: Value = node.get("/v1/rpki").fetch().await?;
-        Ok(rpki["state"]
-            .as_str()
-            .context("it has no state")?
-            .to_owned())
-    };
-    let apis = config
-        .nodes
-        .iter()
-        .flat_map(|it| match it.api.ip().is_unspecified() {
-            true => (crate::links::resolve(&it.address).into_iter().flatten())
-                .map(|address| SocketAddr::new(address.ip(), it.api.port()))
-                .collect(),
-            false => vec![it.api],
-        });
-    let apis = BTreeSet::from_iter(apis);
-    anyhow::ensure!(!apis.is_empty(), "no node's name resolves");
-    let each = apis.into_iter().map(|api| {
-        let answer = tokio::time::timeout(API_TIMEOUT, ask(api));
-        Box::pin(async move {
-            // The client's own advice is about --api and --credentials, which this command ignores.
-            (answer.await.unwrap_or_else(|error| Err(error.into())))
-                .map_err(|error| anyhow::anyhow!("asking {api} fails: {}", error.root_cause()))
-        })
-    });
-    select_ok(each).await.map(|it| it.0)
 }
 
 fn text(it: &Outcome) -> String {

@@ -12,7 +12,6 @@ mod side;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use futures_util::future::BoxFuture;
 use handover::{
     Duty, Empty, Error, Result, Step, facts, failed, refused, request::Question, step::Kind,
 };
@@ -38,8 +37,6 @@ const REST_AFTER_PAUSE: Duration = Duration::from_secs(1);
 const MOST_PAUSES: u32 = 10;
 const SHOWN_DIFFERENCES: usize = 20;
 
-pub(crate) type AskRpki = dyn Fn(String) -> BoxFuture<'static, anyhow::Result<String>>;
-
 /// What the operator has asked for. Each cluster is named by a file, and by the node whose key is used.
 pub(crate) struct Order {
     pub(crate) old: (PathBuf, String),
@@ -48,8 +45,6 @@ pub(crate) struct Order {
     /// The operator vouches for ports that have never carried a session.
     pub(crate) is_forced: bool,
     pub(crate) probes: bool,
-    /// Gives the `state` of the ROAs in the API of the cluster with this id. None if the operator vouches for them.
-    pub(crate) rpki_state: Option<Box<AskRpki>>,
     pub(crate) allowed_differences: usize,
     pub(crate) longest_pause: Duration,
     pub(crate) timeout: Duration,
@@ -323,23 +318,10 @@ impl Upgrade<'_> {
 
     async fn require_facts(&mut self) -> Result<()> {
         self.refresh().await?;
-        let (old, new) = (&self.old.status, &self.new.status);
-        if let Some(kind) = facts::awaited(old, new) {
-            return Err(self.new.blame(failed(format!("it has yet to get {kind}"))));
+        match facts::awaited(&self.old.status, &self.new.status) {
+            Some(kind) => Err(self.new.blame(failed(format!("it has yet to get {kind}")))),
+            None => Ok(()),
         }
-        let ask = self.order.rpki_state.as_ref();
-        let Some(ask) = ask.filter(|_| facts::may_hide_stale_roas(old, new)) else {
-            return Ok(());
-        };
-        let obstacle = match ask(new.cluster.clone()).await {
-            Ok(state) if state == "current" => return Ok(()),
-            Ok(state) => format!("its ROAs are {state}; see `stratus show rpki` on it"),
-            Err(error) => format!(
-                "only its API tells whether its ROAs are current, and {error:#}; run this on one of \
-                 its nodes, or look at `stratus show rpki` there, and add --no-rpki-check"
-            ),
-        };
-        Err(self.new.blame(failed(obstacle)))
     }
 
     /// Returns once the new cluster keeps up, and what differs is known.

@@ -12,6 +12,9 @@ use crate::{
     upgrade::channel::{Client, addresses_of},
 };
 
+/// Earlier releases do not say whether their ROAs and costs are current.
+const OLDEST_PROTOCOL: u32 = 18;
+
 /// Longer than a node waits for anything.
 const LONGEST_ANSWER: Duration = Duration::from_secs(20);
 
@@ -78,23 +81,17 @@ impl Side {
 
     /// Learns how the cluster is now. Returns a connection to the node that has told.
     async fn look(&mut self) -> Result<Client> {
-        let (client, mut status) =
+        let (client, status) =
             (Client::any_of(&self.tls, &self.addresses).await).map_err(|it| self.blame(it))?;
         handover::require(&status.requires)?;
         if status.cluster.is_empty() {
             return Err(self.blame(handover::refused(crate::upgrade::NO_MEMBER)));
         }
-        // Release 0.2.0 names no second addresses, but its file does.
-        for node in status
-            .nodes
-            .iter_mut()
-            .filter(|it| it.second_address.is_none())
-        {
-            let known = self.addresses.iter().filter(|it| it.0 == node.name);
-            let mut known = known.map(|it| it.1.to_string());
-            if known.next().as_ref() == Some(&node.address) {
-                node.second_address = known.next();
-            }
+        if status.protocol < OLDEST_PROTOCOL {
+            return Err(self.blame(handover::refused(format!(
+                "its protocol {} is too old for this release; go by way of commit 4833e38c",
+                status.protocol
+            ))));
         }
         (self.addresses, self.status) = (addresses_of(&status.nodes)?, status);
         Ok(client)
