@@ -127,6 +127,8 @@ pub struct PathEvidence {
     pub failover_helped: bool,
     /// Its route for the service address may not have crossed the fabric yet.
     pub route_is_new: bool,
+    /// Only one node has a route, and a hook moves it to the next when that one leaves.
+    pub has_hook: bool,
     /// It owns sessions with peers beyond a router.
     pub has_peers: bool,
     /// Since its path was last found faulty, one of those has acknowledged bytes that took no detour.

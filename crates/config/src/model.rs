@@ -39,6 +39,8 @@ impl Router {
 pub struct Steering {
     /// How the router finds a live node.
     pub mode: Mode,
+    /// In `routed` mode, a hook moves the route, in place of BGP.
+    pub has_hook: bool,
     /// The AS from which nodes announce the service addresses, in `routed` mode.
     pub asn: u32,
     /// The TCP-MD5 key of the nodes' sessions with their routers, in `routed` mode.
@@ -51,6 +53,13 @@ pub struct Steering {
     pub vips: Vec<IpAddr>,
     /// Whether to nudge peers with ICMP after a takeover.
     pub wake_peers: bool,
+}
+
+impl Steering {
+    /// Whether the nodes have BGP sessions with their gateways.
+    pub fn has_uplinks(&self) -> bool {
+        self.mode == Mode::Routed && !self.has_hook
+    }
 }
 
 /// The most threads that a node can give to routes.

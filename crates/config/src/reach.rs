@@ -97,7 +97,10 @@ pub(crate) fn risk(old: &Config, new: &Config, peers: IpNet) -> Option<&'static 
         (was, is) => was != is,
     };
     let risks = [
-        (was.mode != is.mode, "the way of steering changes"),
+        (
+            (was.mode, was.has_hook) != (is.mode, is.has_hook),
+            "the way of steering changes",
+        ),
         (
             was.asn != is.asn && old.router.asn == new.router.asn,
             "the routers must accept the nodes' new AS",

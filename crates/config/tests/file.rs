@@ -504,6 +504,24 @@ fn edits_keep_the_rest_of_the_text() {
 }
 
 #[test]
+fn a_hook_takes_the_place_of_uplinks() {
+    let parse = |keys: &str| {
+        Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            steering = {{ interface = 'eth0', gateways = ['10.0.0.1'], hook = true{keys} }}"
+        ))
+    };
+    assert!(!parse(", mode = 'routed'").unwrap().steering.has_uplinks());
+    for (keys, remedy) in [
+        ("", "set mode"),
+        (", mode = 'routed', asn = 2", "remove `asn`"),
+    ] {
+        let error = parse(keys).err().unwrap().to_string();
+        assert!(error.contains(remedy), "{error}");
+    }
+}
+
+#[test]
 fn the_examples_load_and_need_no_other_file_afterwards() {
     for entry in std::fs::read_dir(in_repository("examples")).unwrap() {
         let path = entry.unwrap().path();

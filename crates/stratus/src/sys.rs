@@ -18,6 +18,12 @@ fn check(result: libc::c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
+/// Kills all processes of a process group.
+pub(crate) fn kill_group(leader: u32) -> io::Result<()> {
+    // SAFETY: it takes no pointer.
+    check(unsafe { libc::killpg(leader as libc::pid_t, libc::SIGKILL) }).map(drop)
+}
+
 /// Waits until `fd` is readable, or for `timeout`, which is not rounded to milliseconds.
 pub(crate) fn wait_readable(fd: &impl AsRawFd, timeout: Duration) -> io::Result<bool> {
     Ok(wait_for_any([fd.as_raw_fd()], timeout)?[0])

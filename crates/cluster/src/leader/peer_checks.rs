@@ -104,7 +104,8 @@ impl Stage {
             let is_heard = is_known && census.probes == map.peer_probes;
             return is_heard.then_some(PeerCheck::Done);
         }
-        self.ingress_left = (!map.vips.contains(&node)).then(|| self.ingress_left.unwrap_or(now));
+        let has_ingress = map.vips.contains(&node) || view.state.reports.awaits_hook(map);
+        self.ingress_left = (!has_ingress).then(|| self.ingress_left.unwrap_or(now));
         // Until then a peer's answer may still come in through the node.
         let delay = if map.vips.is_empty() {
             CONVERGENCE

@@ -30,6 +30,21 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
     let written = &file.steering;
     let gateways = gateways(written.gateways.as_ref(), router, written.mode)?;
     check_password(written.password.as_ref(), written.password_file.as_ref())?;
+    let hook = written.hook.as_ref().filter(|hook| ***hook);
+    if let Some(hook) = hook {
+        require(
+            written.mode == Mode::Routed,
+            hook,
+            "`link` steering moves the service addresses by ARP",
+            "set mode = \"routed\", or remove `hook`",
+        )?;
+        require(
+            written.asn.is_none() && written.password.is_none(),
+            hook,
+            "with a hook, the nodes have no BGP sessions with their gateways",
+            "remove `asn` and the password of `[steering]`, or remove `hook`",
+        )?;
+    }
     if written.mode == Mode::Routed {
         if let Some(vip) = written.vips.first() {
             let remedy = "remove `doors`: every node draws traffic by its own route";
@@ -63,6 +78,7 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
     let on_link = written.on_link.iter().map(|text| range(text, text));
     Ok(Steering {
         mode: written.mode,
+        has_hook: hook.is_some(),
         password: written.password.as_deref().cloned(),
         gateway_macs: crate::gateway::macs(file)?,
         asn: written.asn.as_ref().map_or(Ok(router.asn), as_number)?,

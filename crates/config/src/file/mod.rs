@@ -213,6 +213,8 @@ pub(crate) struct Steering {
     /// The MAC of each gateway, by its address. ARP and neighbour discovery cannot change these.
     #[serde(default)]
     pub(crate) gateway_macs: BTreeMap<At<String>, At<String>>,
+    /// In `routed` mode: no BGP with the gateways. The program `steering-hook`, beside each node's file, moves the route.
+    pub(crate) hook: Option<At<bool>>,
     /// In `routed` mode, the AS from which nodes announce the service addresses. Default: the router's.
     pub(crate) asn: Option<At<u32>>,
     /// In `routed` mode, the TCP-MD5 key of the nodes' sessions with their routers.

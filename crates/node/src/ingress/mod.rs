@@ -581,7 +581,10 @@ impl Stage for Steering {
                         || !vip_port.directory.is_complete(&view.map))
             })
         };
-        bus.report(ToApplying::NewRoutes([0, 1].map(is_new)));
+        bus.report(ToApplying::NewRoutes(
+            [0, 1].map(is_new),
+            self.announcer.has_hook(),
+        ));
         bus.report(ToApplying::PeerPaths(
             paths,
             [0, 1].map(|ip| self.prober.passes_router(ip)),

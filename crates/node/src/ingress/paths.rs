@@ -33,6 +33,7 @@ pub(crate) fn peer_paths(
             Some(_) if own.is_some_and(|it| config.lacks_gateway(it, is_ipv4)) => PeerPath::Down,
             Some(&service) if vip_port.is_gateway_silent(service) => PeerPath::Down,
             Some(&service) if !announcer.hears_router(service, now) => PeerPath::Down,
+            Some(_) if announcer.is_hook_broken(now) => PeerPath::NoIngress,
             Some(_) => PeerPath::Up,
         }
     })

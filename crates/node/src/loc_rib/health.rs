@@ -28,6 +28,7 @@ pub(super) struct Health {
     probes_pass: [Option<bool>; 2],
     failover_helped: [bool; 2],
     new_routes: [bool; 2],
+    has_hook: bool,
     /// When each path last stopped working.
     failed_at: [Instant; 2],
     /// By group: its sessions' longest hold time, whether their peers answer, and what they have delivered.
@@ -49,6 +50,7 @@ impl Health {
             probes_pass: [None; 2],
             failover_helped: [false; 2],
             new_routes: [true; 2],
+            has_hook: false,
             failed_at: [now; 2],
             sessions: BTreeMap::new(),
             censuses: BTreeMap::new(),
@@ -62,7 +64,9 @@ impl Health {
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
             ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
             ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
-            ToApplying::NewRoutes(new) => self.new_routes = new,
+            ToApplying::NewRoutes(new, has_hook) => {
+                (self.new_routes, self.has_hook) = (new, has_hook)
+            }
             ToApplying::PeerPaths(paths, probes_pass, failover_helped) => {
                 self.failover_helped = failover_helped;
                 for (ip, was) in self.peer_paths.into_iter().enumerate() {
@@ -121,6 +125,7 @@ impl Health {
                     probes_pass: self.probes_pass[ip],
                     failover_helped: self.failover_helped[ip],
                     route_is_new: self.new_routes[ip],
+                    has_hook: self.has_hook,
                     has_peers: delivered_at.is_some(),
                     delivers: delivered_at.flatten() > Some(self.failed_at[ip]),
                     answers: groups().map(|(_, it, _)| it[ip]).max().unwrap_or_default(),

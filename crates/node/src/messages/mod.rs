@@ -218,8 +218,8 @@ pub(crate) enum ToApplying {
     Link(NodeId, Lane, bool),
     /// With whether probes pass the router, and whether an ingress failover has lately helped.
     PeerPaths(PeerPaths, [Option<bool>; 2], [bool; 2]),
-    /// By IP version: the service address's route may not have crossed the fabric yet.
-    NewRoutes([bool; 2]),
+    /// By IP version: the service address's route may not have crossed the fabric yet. With whether a hook moves it.
+    NewRoutes([bool; 2], bool),
     /// How much a returning node may have on its way, if the standbys' journals are short of the NIC.
     Spare(Option<usize>),
     Sessions {

@@ -30,7 +30,7 @@ pub(super) async fn doctor(api: &Connection, asked: Doctor) -> anyhow::Result<()
             let node = config
                 .node(&name)
                 .with_context(|| format!("{} has no [[node]] named {name:?}", file.display()))?;
-            let checks = Host::examine(&config, node, None).checks;
+            let checks = Host::examine(&config, &file, node, None).checks;
             (Diagnosis { checks }, MORE_LATER)
         }
         None => (api.post("/v1/doctor").fetch().await?, ""),

@@ -1,6 +1,7 @@
 //! What one node can prove by itself, whether it runs or not.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::path::Path;
 
 use config::{Config, Mode, Node};
 use serde::{Deserialize, Serialize};
@@ -21,10 +22,18 @@ pub(crate) struct Host {
 impl Host {
     /// `nodes` are the MACs of the cluster's nodes, if they are known. Only then can a stranger
     /// that answers for our address be told from one of them.
-    pub(crate) fn examine(config: &Config, node: &Node, nodes: Option<&[Mac]>) -> Host {
+    pub(crate) fn examine(
+        config: &Config,
+        file: &Path,
+        node: &Node,
+        nodes: Option<&[Mac]>,
+    ) -> Host {
         let mut host = Host::default();
         let mut note = |finding| host.checks.push(Check::of(&node.name, finding));
         note(kernel(config));
+        if config.steering.has_hook {
+            note(hook(file));
+        }
         let segment = match Segment::open(&node.interface) {
             Ok(segment) if segment.interface.running => segment,
             other => {
@@ -95,6 +104,19 @@ impl Host {
             }
         }
         host
+    }
+}
+
+/// Running the hook would move the route, so only its permissions are checked.
+fn hook(file: &Path) -> Result<String, String> {
+    let program = crate::threads::hook::program(file).map_err(|error| error.to_string())?;
+    let name = program.display();
+    match nix::unistd::access(&program, nix::unistd::AccessFlags::X_OK) {
+        Ok(()) => Ok(format!("the steering hook {name} is executable")),
+        Err(error) => Err(format!(
+            "the steering hook {name} cannot be run: {}; install it, or this node never gets the peers' packets",
+            error.desc()
+        )),
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod bfd;
 pub(crate) mod control;
 pub(crate) mod filter;
 pub(crate) mod forwarder;
+pub(crate) mod hook;
 pub(crate) mod jobs;
 pub(crate) mod known_peers;
 pub(crate) mod pins;

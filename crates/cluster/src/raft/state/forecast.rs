@@ -37,7 +37,7 @@ pub(super) struct Forecast {
     entrances: Vec<[Grade; 3]>,
     /// Likewise, of the copies of each slot. Any of them can send for its sessions.
     senders: Vec<[Grade; 3]>,
-    /// By IP version: whether a sound node that may be given work has a route that has crossed the fabric.
+    /// By IP version: whether a sound node that may be given work has a route that has crossed the fabric, or can get one by a hook.
     has_route: [bool; 2],
     /// The most that each node that takes work would hold, also on the way there.
     peaks: BTreeMap<NodeId, RouteBytes>,
@@ -94,8 +94,10 @@ impl Forecast {
         let senders =
             (map.slots.iter()).map(|it| best(&mut it.copies()).map(|it| it.min(Grade::Sends)));
         let has_route = [0, 1].map(|ip| {
-            let has_crossed =
-                |it: &NodeId| layout.is_active(*it) && !reports.grades(*it)[ip].route_is_new;
+            let has_crossed = |node: &NodeId| {
+                let grades = reports.grades(*node)[ip];
+                layout.is_active(*node) && (!grades.route_is_new || grades.has_hook)
+            };
             best(&mut map.in_service().filter(has_crossed))[ip] == Grade::SendsAndReceives
         });
         Some(Forecast {

@@ -38,6 +38,8 @@ pub(crate) struct Grades {
     pub(crate) failover_helped: bool,
     /// Its route for the service address may not have crossed the fabric yet.
     pub(crate) route_is_new: bool,
+    /// A hook gives it that route only when another node leaves.
+    pub(crate) has_hook: bool,
 }
 
 /// Why nobody can say which nodes reach the peers of an IP version.
@@ -59,6 +61,7 @@ impl Grades {
         trusted: Grade::SendsAndReceives,
         failover_helped: false,
         route_is_new: false,
+        has_hook: false,
     };
 
     pub(crate) fn is_unproven(self) -> bool {
@@ -94,6 +97,7 @@ impl Grades {
             trusted,
             failover_helped: evidence.failover_helped,
             route_is_new: evidence.route_is_new && !has_vips,
+            has_hook: evidence.has_hook,
         }
     }
 }
@@ -150,6 +154,15 @@ impl Reports {
     pub(super) fn note_new_routes(&mut self, node: NodeId) {
         let grades = self.grades.entry(node).or_insert([Grades::SOUND; 2]);
         grades.iter_mut().for_each(|it| it.route_is_new = true);
+    }
+
+    /// Whether a hook has yet to move the route of some IP version to a node that stays.
+    pub(crate) fn awaits_hook(&self, map: &Map) -> bool {
+        let staying = || map.in_service().filter(|&node| !map.is_draining(node));
+        (0..2).any(|ip| {
+            staying().any(|node| self.grades(node)[ip].has_hook)
+                && staying().all(|node| self.grades(node)[ip].route_is_new)
+        })
     }
 
     pub(crate) fn has_doubts(&self) -> bool {

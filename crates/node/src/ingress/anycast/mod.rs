@@ -5,8 +5,10 @@
 //! changes its route for another rack's sake. A node that dies silently cannot withdraw, so the routers
 //! watch it by BFD.
 //!
+//! Where the routers speak no BGP, a `hook` takes the uplinks' place.
 //! With `link` steering there are no uplinks, and nothing here does anything.
 
+mod hook;
 mod liveness;
 #[cfg(test)]
 mod tests;
@@ -18,9 +20,11 @@ use std::time::{Duration, Instant};
 
 pub(super) use cluster::CONVERGENCE;
 use cluster::{Fault, Map, NodeId, PeerPath, PeerPaths};
-use config::{Config, Mode};
+use config::Config;
 use tracing::warn;
 
+use hook::Hook;
+pub use hook::{HookNews, HookOrder};
 pub use liveness::{BfdOrder, BfdOutput, Liveness};
 use uplink::{HOLD_TIME, Route, Terms, Uplink};
 pub use uplink::{UplinkNews, UplinkOrder};
@@ -57,6 +61,8 @@ pub(crate) struct Announcer {
     uplinks: Vec<Uplink>,
     /// A few for each step, after which it is emptied.
     orders: VecDeque<(IpAddr, UplinkOrder)>,
+    hook: Option<Hook>,
+    hook_orders: VecDeque<HookOrder>,
     /// Whether there has been a configuration before, so that new uplinks come from a change.
     is_configured: bool,
     allowed: Allowed,
@@ -81,8 +87,7 @@ pub(crate) struct Announcer {
 impl Announcer {
     pub(crate) fn follow(&mut self, name: &str, map: &Map, config: &Config, now: Instant) {
         // A shadow that has the address of a node that speaks would end that one's uplinks. An upgrade rules that out first.
-        if config.steering.mode != Mode::Routed || map.cluster_mode == cluster::ClusterMode::Shadow
-        {
+        if !config.steering.has_uplinks() || map.cluster_mode == cluster::ClusterMode::Shadow {
             self.set_uplinks(Vec::new(), now);
         } else if let Some(node) = config.node(name) {
             // A node that was removed from the configuration keeps its uplinks while it drains.
@@ -109,6 +114,40 @@ impl Announcer {
         if before.is_some_and(|before| before < map.departures) && !self.uplinks.is_empty() {
             self.nudges = Some((now, now + LONGEST_CONVERGENCE));
         }
+        if config.steering.has_hook {
+            let hook = self.hook.get_or_insert_default();
+            let before = hook.target;
+            hook.follow(name, map, config);
+            if hook.target != before {
+                self.nudges = Some((now, now + hook::MOVE_TIME));
+            }
+        } else if self.hook.take().is_some() {
+            self.hook_orders.push_back(HookOrder::Stop);
+        }
+    }
+
+    pub(crate) fn handle_hook(&mut self, news: HookNews, now: Instant) {
+        if let Some(hook) = &mut self.hook {
+            hook.handle(news, now);
+        }
+    }
+
+    pub(crate) fn poll_hook_order(&mut self) -> Option<HookOrder> {
+        self.hook_orders.pop_front()
+    }
+
+    pub(crate) fn has_hook(&self) -> bool {
+        self.hook.is_some()
+    }
+
+    /// Whether this node has lately failed to get the route by its hook.
+    pub(crate) fn is_hook_broken(&self, now: Instant) -> bool {
+        self.hook.as_ref().is_some_and(|hook| hook.is_broken(now))
+    }
+
+    /// Whether the hook may still be bringing the route to this node.
+    pub(crate) fn is_route_moving(&self, ip: usize, now: Instant) -> bool {
+        (self.hook.as_ref()).is_some_and(|hook| hook.is_moving(ip, now))
     }
 
     /// Whether a node that has a fault in the other IP version leaves this one to better nodes too.
@@ -173,6 +212,13 @@ impl Announcer {
 
     /// Its timers are coarse, and are served well enough by the worker's ticks of 50 ms.
     pub(crate) fn step(&mut self, leased: bool, now: Instant) {
+        if let Some(hook) = &mut self.hook {
+            let may_serve = leased && self.allowed == Allowed::Everything;
+            hook.step(may_serve, &mut self.hook_orders, now);
+            if hook.is_target() {
+                self.last_announced = [Some(now); 2];
+            }
+        }
         let has_better = [true, false].map(|is_ipv4| {
             let mut routers = self.uplinks.iter().map(|it| it.terms.router);
             routers.any(|it| it.is_ipv4() == is_ipv4 && !self.avoids(it))
@@ -215,6 +261,9 @@ impl Announcer {
 
     /// Takes in the IP versions in which peers' packets have just come through the fabric.
     pub(crate) fn confirm(&mut self, has_arrivals: [bool; 2]) {
+        if let Some(hook) = &mut self.hook {
+            hook.confirm(has_arrivals);
+        }
         for (spread, has_arrivals) in self.spread.iter_mut().zip(has_arrivals) {
             if has_arrivals && *spread != Spread::Withdrawn {
                 *spread = Spread::Confirmed;
@@ -224,6 +273,9 @@ impl Announcer {
 
     /// Whether the spine may still lack this node's route, so that no other node may leave on its account (P7).
     pub(crate) fn is_route_new(&self, ip: usize, now: Instant) -> bool {
+        if let Some(hook) = &self.hook {
+            return !hook.has_route(ip);
+        }
         match self.spread[ip] {
             // Any peer can cause an ingress failover, so that must keep no other node from leaving.
             Spread::Withdrawn => !self.uplinks.is_empty() && self.allowed != Allowed::Unaffected,
@@ -260,9 +312,15 @@ impl Announcer {
             || uplinks.any(|it| it.terms.router == router && !it.is_established())
     }
 
-    /// This node's address in its rack, in IPv4 and IPv6, once a router has accepted a connection from it.
+    /// This node's address in its rack, in IPv4 and IPv6, once it is known.
     pub(crate) fn own_addresses(&self) -> [Option<IpAddr>; 2] {
-        let all = || self.uplinks.iter().filter_map(|it| it.own_address);
+        let found = || {
+            self.hook
+                .iter()
+                .flat_map(|hook| &hook.own_addresses)
+                .copied()
+        };
+        let all = || (self.uplinks.iter().filter_map(|it| it.own_address)).chain(found());
         [all().find(IpAddr::is_ipv4), all().find(IpAddr::is_ipv6)]
     }
 

@@ -277,7 +277,10 @@ impl Steering {
 
     fn run_self_test(&mut self, scope: Scope, bus: &mut Bus, now: Instant) {
         let (is_ipv6, ip, at) = (scope.is_ipv6, usize::from(scope.is_ipv6), scope.index());
-        let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
+        let is_sure = self.lease.holds(now)
+            && self.has_carrier
+            && !self.bfd.gate.is_flooded(now)
+            && !self.announcer.is_route_moving(ip, now);
         let mut passed = self.bfd.self_tests[at].poll_passed(is_sure, now);
         if self.vip_port.as_ref().is_some_and(|it| is_routed(&it.1))
             && self.announcer.has_given_way(ip, now)

@@ -50,7 +50,7 @@ pub(crate) enum Task {
 pub(crate) async fn try_out(api: &Api, task: Task) -> Option<Bytes> {
     let map = api.view().await.ok()?.map;
     let (running, name) = (api.running(&map).ok()?, api.handle.name.clone());
-    let (reply, answer) = tokio::sync::oneshot::channel();
+    let (file, (reply, answer)) = (api.file.clone(), tokio::sync::oneshot::channel());
     tokio::task::spawn_blocking(move || {
         let (config, node) = (&running.config, running.config.node(&name)?);
         let macs = Vec::from_iter(map.nodes.values().map(|it| wire::Mac(it.mac)));
@@ -59,7 +59,7 @@ pub(crate) async fn try_out(api: &Api, task: Task) -> Option<Bytes> {
         // The kernel takes its time to close a packet socket, and a VIP must not wait for that.
         let mut segment = Segment::open(&node.interface).ok();
         let found = match task {
-            Task::Examine => encode(&Host::examine(config, node, speaks.then_some(&macs))),
+            Task::Examine => encode(&Host::examine(config, &file, node, speaks.then_some(&macs))),
             Task::Exchange(exchange) => encode(&segment.as_mut()?.exchange(&exchange)),
             Task::Claim(_) if !speaks => return None,
             Task::Claim(claim) => encode(&segment.as_mut()?.claim(claim)?),
