@@ -5,7 +5,7 @@
 //! locations of a configuration are all that a shard's owner needs to know of either.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use bgp::Families;
@@ -39,7 +39,9 @@ pub struct Location {
     /// Empty for the reflector's own.
     pub name: String,
     /// Learned costs are counted from the first of these that is in the IGP. Without any, none are learned.
+    /// With `igp.kernel_table`, the reflector's own location has an address that stands for the table.
     pub routers: Vec<IpAddr>,
+    pub(crate) reads_kernel: bool,
     /// The names of its learned costs, and of those of `[igp]`.
     pub root_ids: [RootId; 2],
     /// The cost of each next hop from here, unless it is learned.
@@ -48,7 +50,20 @@ pub struct Location {
     pub depth: u8,
 }
 
+/// No router has an address in ::/96, so one there can name a kernel table as the root of learned costs.
+fn kernel_root(table: u32) -> IpAddr {
+    Ipv6Addr::from_bits(table.into()).into()
+}
+
 impl Location {
+    /// The kernel table from which its costs are learned, if any.
+    pub fn kernel_table(&self) -> Option<u32> {
+        match self.routers[..] {
+            [IpAddr::V6(root)] if self.reads_kernel => root.to_bits().try_into().ok(),
+            _ => None,
+        }
+    }
+
     /// Whether it gets its first `routers` and loses the costs that it `was` configured with. A shard that
     /// changes owner before the learned costs have come would then choose by neither.
     pub fn drops_costs_for_routers(&self, was: &Location) -> bool {
@@ -120,6 +135,23 @@ pub(crate) fn locations(
     groups: &[Arc<Group>],
     age: Age,
 ) -> Checked<Vec<Location>> {
+    if let Some(table) = &written.kernel_table {
+        let problem = "costs are learned from BGP-LS or from the kernel, and not from both";
+        let mut named = written.location.values();
+        let has_routers = written.routers.is_some() || named.any(|named| named.routers.is_some());
+        require(
+            !has_routers,
+            table,
+            problem,
+            "remove this, or every `routers`",
+        )?;
+    }
+    let kernel = Vec::from_iter(
+        written
+            .kernel_table
+            .iter()
+            .map(|table| kernel_root(table.get())),
+    );
     let location =
         |(id, name): (_, &str), routers: &Option<At<Vec<IpAddr>>>, default_cost, costs| {
             if let Some(routers) = routers {
@@ -135,16 +167,20 @@ pub(crate) fn locations(
             }
             let here = groups.iter().filter(|group| group.location == id);
             let depth = here.filter_map(|group| group.add_path.send).max();
-            let [listed, own] =
-                [routers, &written.routers].map(|it| it.as_deref().map_or(&[][..], Vec::as_slice));
+            let own = written.routers.as_deref().unwrap_or(&kernel).as_slice();
+            let listed = match id {
+                LocationId::OWN => own,
+                _ => routers.as_deref().map_or(&[][..], Vec::as_slice),
+            };
             Ok(Location {
                 id,
                 name: name.to_owned(),
                 routers: listed.to_vec(),
+                reads_kernel: id == LocationId::OWN && !kernel.is_empty(),
                 root_ids: [listed, own].map(|it| RootId::of(own, it)),
                 // A next hop that the IGP lacks must not beat those with learned costs.
                 igp: igp(
-                    Option::or(default_cost, routers.as_ref().map(|_| u32::MAX)),
+                    Option::or(default_cost, listed.first().map(|_| u32::MAX)),
                     costs,
                     age,
                 )?,
@@ -172,12 +208,13 @@ pub(crate) fn locations(
 pub(crate) fn tracked(written: &file::Igp) -> Checked<Longest<u8>> {
     let mut tracked = Longest::default();
     for text in &written.track {
-        let problem = "next hops are tracked in the IGP that BGP-LS tells of";
+        let problem =
+            "next hops are tracked in the IGP that BGP-LS tells of, or that the kernel has";
         require(
-            written.routers.is_some(),
+            written.routers.is_some() || written.kernel_table.is_some(),
             text,
             problem,
-            "add `routers` under [igp]",
+            "add `routers` under [igp], or `kernel_table`",
         )?;
         let hosts = host_range(text)?;
         tracked.insert(hosts, hosts.max_prefix_len().min(hosts.prefix_len() + 1));

@@ -264,7 +264,9 @@ pub(crate) struct Igp {
     /// Loopback addresses of routers next to the reflector. Costs are learned from BGP-LS, and counted from
     /// the first of these that is in the IGP.
     pub(crate) routers: Option<At<Vec<IpAddr>>>,
-    /// Addresses or prefixes of next hops whose paths lose to all others while the IGP has no route to them. It needs `routers`.
+    /// In place of `routers`: the routing table in which an IGP daemon on each node installs its routes. 254 is the main one.
+    pub(crate) kernel_table: Option<At<std::num::NonZeroU32>>,
+    /// Addresses or prefixes of next hops whose paths lose to all others while the IGP has no route to them. It needs `routers` or `kernel_table`.
     #[serde(default)]
     pub(crate) track: Texts,
     /// The cost of a next hop that is not listed. Default: more than any that is.

@@ -53,6 +53,14 @@ pub struct Update {
 }
 
 impl Update {
+    pub(super) fn of(summary: CostSummary, table: Option<CostTable>) -> Update {
+        Update {
+            summary,
+            table,
+            former: None,
+        }
+    }
+
     /// Edits what the log has.
     pub fn apply(&self, log: &mut RoasAndCosts) {
         log.set_cost_summary(self.summary.clone());

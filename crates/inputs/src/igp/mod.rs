@@ -1,8 +1,9 @@
-//! IGP costs from BGP-LS routes (RFC 9552).
+//! IGP costs from BGP-LS routes (RFC 9552), or from the nodes' `kernel` tables.
 //!
 //! A [`Learner`] has a `watch` on the routes, and asks for a [`Snapshot`] of them, in which `topology` finds
 //! shortest paths. `losses` tells what has left the IGP from what has only left the feed.
 
+mod kernel;
 mod learner;
 mod link_state;
 mod losses;
@@ -19,6 +20,7 @@ use config::Config;
 use rib::PolicyVersion;
 use rib::roas_and_costs::Producer;
 
+pub use self::kernel::{KernelLearner, KernelRoutes};
 pub use self::learner::{Action, Learner, Update, fill_gaps};
 pub use self::snapshot::{Snapshot, Unread};
 pub use self::watch::{LONGEST_DELAY, POLL};

@@ -187,7 +187,9 @@ impl Shards {
     /// Whether IGP costs are to be learned, and have yet to be from this producer's whole table.
     pub fn lacks_costs_of(&self, producer: Producer) -> bool {
         let summary = self.reconsidering.newest.cost_summary();
-        self.rules.newest.config.learns_igp()
+        let config = &self.rules.newest.config;
+        config.learns_igp()
+            && config.kernel_table().is_none()
             && !summary.is_some_and(|it| it.weighed.contains(&producer))
     }
 

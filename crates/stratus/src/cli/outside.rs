@@ -51,7 +51,7 @@ pub(super) fn igp(igp: &Igp) -> String {
     let reason = (igp.reason.as_ref()).map_or(String::new(), |it| format!(", as {it}"));
     let mut text = match &*igp.state {
         "off" => {
-            "IGP costs are those of the configuration; to learn them, add `routers` under [igp].\n"
+            "IGP costs are those of the configuration; to learn them, add `routers` under [igp], or `kernel_table`.\n"
                 .to_owned()
         }
         "absent" => format!("Nothing has been learned yet{reason}. The configured costs count.\n"),

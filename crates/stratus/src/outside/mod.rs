@@ -5,6 +5,7 @@
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
+mod kernel;
 mod producers;
 mod questions;
 mod relay;
@@ -47,6 +48,7 @@ pub(crate) async fn answer(handle: &Handle, relay: &Relay, data_dir: &Path, ask:
         Ask::SavedCosts(is_whole) => {
             postcard::to_stdvec(&saved_costs::read(data_dir, is_whole).await)
         }
+        Ask::KernelRoutes(query) => postcard::to_stdvec(&kernel::read(query).await),
         Ask::Flush => postcard::to_stdvec(&snapshot::flush(handle).await),
     };
     answer.expect("plain values serialise").into()
@@ -79,7 +81,13 @@ pub(crate) fn start(
                 inputs::roas::most_roas(it.budget_bytes),
             )
         };
-        let of_costs = |it: &Writer| (it.config.learns_igp(), it.budget_bytes);
+        let of_costs = |it: &Writer| {
+            (
+                it.config.learns_igp(),
+                it.config.kernel_table(),
+                it.budget_bytes,
+            )
+        };
         crate::runtime::runtime()?.block_on(async {
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(

@@ -23,6 +23,8 @@ pub(crate) enum Ask {
     SavedCosts(bool),
     /// Answered with when the node's list of BGP-LS peers was saved, and with that list.
     SavedProducers,
+    /// Answered with the IGP's routes in the node's kernel.
+    KernelRoutes(super::kernel::KernelQuery),
 }
 
 pub(super) const CONNECT_TIME: Duration = Duration::from_secs(5);

@@ -162,7 +162,7 @@ impl Api {
             )));
         }
         let findings = preview.finish();
-        if findings.changes_topology && new.learns_igp() {
+        if findings.changes_topology && new.learns_igp() && new.kernel_table().is_none() {
             return Err(Failure::conflict(
                 "BGP-LS routes would change, and the IGP costs that follow are known only once they have",
             ));

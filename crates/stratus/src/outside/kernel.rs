@@ -1,0 +1,160 @@
+//! Reads the IGP's routes from each node's kernel, for the [learner](inputs::igp::KernelLearner).
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bgp::Prefix;
+use futures_util::future::join_all;
+use inputs::igp::{self, KernelLearner, KernelRoutes};
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::Log;
+use super::costs::cluster_of;
+use super::questions::Ask;
+use crate::netlink::{self, attributes};
+use crate::runtime::aside;
+
+const BETWEEN_READS: Duration = Duration::from_millis(250);
+/// A node that takes longer is left out of this round.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// The writer holds a prefix twice for each node.
+const BYTES_PER_PREFIX: usize = 256;
+
+/// The length of `rtmsg`.
+const ROUTE: usize = 12;
+/// Who has installed a route: BIRD, and FRR's IS-IS and OSPF.
+const IGP_PROTOCOLS: [u8; 3] = [12, 187, 188];
+
+/// What the writer asks of a node.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct KernelQuery {
+    table: u32,
+    most_prefixes: usize,
+}
+
+pub(super) async fn run(log: Log<'_>, table: u32, budget_bytes: usize) {
+    let query = KernelQuery {
+        table,
+        most_prefixes: igp::most_bytes(budget_bytes) / BYTES_PER_PREFIX,
+    };
+    let mut learner = KernelLearner::default();
+    let (mut last, mut errors) = (None, BTreeMap::new());
+    loop {
+        let mut answers = BTreeMap::new();
+        for (node, answer) in ask_all(log, query).await {
+            match answer {
+                Ok(routes) => _ = (errors.remove(&node), answers.insert(node, routes)),
+                Err(error) if errors.get(&node) == Some(&error) => {}
+                Err(error) => {
+                    warn!("cannot use `igp.kernel_table` of {node}: {error}");
+                    errors.insert(node, error);
+                }
+            }
+        }
+        let writer = log.writer().await;
+        let present = Some((answers, writer.version, writer.has_reached_config));
+        if let Some((answers, ..)) = present.as_ref().filter(|_| present != last) {
+            let update = learner.update(answers, &cluster_of(&writer), &writer.roas_and_costs);
+            log.commit(|wanted| update.apply(wanted)).await;
+        }
+        last = present;
+        sleep(BETWEEN_READS).await;
+    }
+}
+
+async fn ask_all(log: Log<'_>, query: KernelQuery) -> Vec<(String, Result<KernelRoutes, String>)> {
+    let own = log.nodes.handle.name.to_string();
+    let ask = async |node: String| {
+        let answer = async {
+            match node == own {
+                true => read(query).await,
+                false => log.nodes.ask(&node, Ask::KernelRoutes(query)).await,
+            }
+        };
+        let answer = timeout(ANSWER_TIME, answer).await.ok()??;
+        Some((node, answer))
+    };
+    let nodes = log.nodes.others().await.into_iter().chain([own.clone()]);
+    Vec::from_iter(join_all(nodes.map(ask)).await.into_iter().flatten())
+}
+
+/// This node's. The kernel may wait for a lock that any program on the machine can hold.
+pub(super) async fn read(query: KernelQuery) -> Option<Result<KernelRoutes, String>> {
+    aside(move || dump(query).map_err(|error| error.to_string())).await
+}
+
+fn dump(query: KernelQuery) -> io::Result<KernelRoutes> {
+    let (socket, mut routes) = (netlink::open()?, KernelRoutes::new());
+    // The kernel then sends only what is asked for, and not a full table of the Internet.
+    crate::sys::set_option(&socket, libc::SOL_NETLINK, libc::NETLINK_GET_STRICT_CHK, 1)?;
+    for (family, protocol) in [libc::AF_INET, libc::AF_INET6]
+        .into_iter()
+        .flat_map(|family| IGP_PROTOCOLS.map(|protocol| (family as u8, protocol)))
+    {
+        let mut request = vec![0; ROUTE];
+        (request[0], request[5], request[7]) = (family, protocol, libc::RTN_UNICAST);
+        netlink::put_attribute(&mut request, libc::RTA_TABLE, &query.table.to_ne_bytes());
+        let found = match netlink::ask(&socket, libc::RTM_GETROUTE, libc::NLM_F_DUMP, &request) {
+            // A table exists only from its first route.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            found => found?,
+        };
+        for (prefix, metric) in found.iter().filter_map(|body| route_in(body, family)) {
+            let lowest = routes.entry(prefix).or_insert(metric);
+            *lowest = metric.min(*lowest);
+        }
+        if routes.len() > query.most_prefixes {
+            let most = query.most_prefixes;
+            let text = format!("it has over {most} prefixes; raise `memory.budget_mib`");
+            return Err(io::Error::other(text));
+        }
+    }
+    Ok(routes)
+}
+
+/// None for a default route, which has no destination.
+fn route_in(body: &[u8], family: u8) -> Option<(Prefix, u32)> {
+    let (head, rest) = body.split_first_chunk::<ROUTE>()?;
+    let value = |wanted| Some(attributes(rest).find(|(kind, _)| *kind == wanted)?.1);
+    let destination = value(libc::RTA_DST).filter(|_| head[0] == family)?;
+    let address = match destination.try_into() {
+        Ok::<[u8; 4], _>(octets) => IpAddr::from(octets),
+        Err(_) => IpAddr::from(<[u8; 16]>::try_from(destination).ok()?),
+    };
+    let metric = value(libc::RTA_PRIORITY).and_then(|bytes| bytes.try_into().ok());
+    let metric = metric.map_or(0, u32::from_ne_bytes);
+    Some((Prefix::new(address, head[1])?, metric))
+}
+
+#[test]
+fn only_an_igps_unicast_routes_in_the_table_count_each_by_its_lowest_metric() {
+    use crate::packets::tests::{ip, run_in_namespace, veth};
+    if run_in_namespace("count_each_by_its_lowest_metric") {
+        return;
+    }
+    let _sockets = veth();
+    for route in [
+        "10.0.0.1/32 dev vb proto 187 metric 30 table 1000",
+        "10.0.0.1/32 dev vb proto 188 metric 20 table 1000",
+        "10.0.1.0/24 dev vb proto 12 table 1000",
+        "default dev vb proto 187 table 1000",
+        "10.0.0.2/32 dev vb proto static table 1000",
+        "unreachable 10.0.0.3/32 proto 12 table 1000",
+        "10.0.0.4/32 dev vb proto 187",
+    ] {
+        ip(&format!("route add {route}"));
+    }
+    let read = |table, most_prefixes| {
+        let routes = dump(KernelQuery {
+            table,
+            most_prefixes,
+        });
+        routes.map(|all| Vec::from_iter(all.iter().map(|route| format!("{} {}", route.0, route.1))))
+    };
+    assert_eq!(read(1000, 2).unwrap(), ["10.0.0.1/32 20", "10.0.1.0/24 0"]);
+    assert!(read(7, 2).unwrap().is_empty());
+    assert!(read(1000, 1).unwrap_err().to_string().contains("over 1"));
+}
