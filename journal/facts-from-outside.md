@@ -50,7 +50,7 @@ A path whose next hop has gone was dormant too. [It now only loses](unreachable-
 
 ## Left open
 
-The simulator draws no facts.
+The simulator draws no facts. [Searches of their own](inputs.md) drive the RTR client and the IGP's learner.
 
 ## The rules in full, at ff4447b3
 

@@ -17,7 +17,8 @@ from wiring import CONTROL, main
 PES = {"e1": "198.19.0.1", "e2": "198.19.0.2"}
 IS_ISIS = two_clusters.ROW == "isis"
 KEYS = [route(V4, f"16.0.{n}.0/24") for n in range(20)]
-IGP = '[igp]\nkernel_table = 254\ntrack = ["198.19.0.0/24"]\n' * (not CONTROL)
+TABLE = 254 if IS_ISIS else 100
+IGP = f'[igp]\nkernel_table = {TABLE}\ntrack = ["198.19.0.0/24"]\n' * (not CONTROL)
 ISIS_LINK = "interface {}\n ip router isis core\n isis network point-to-point\n isis hello-interval 1\n isis hello-multiplier 4\n"
 ISIS = "interface lo\n ip router isis core\n isis passive\nrouter isis core\n net 49.0001.0000.0000.00{:02}.00\n lsp-gen-interval 1\n"
 # Zebra runs only as a member of FRR's groups, so the daemons are shown a list of groups of their own.
@@ -30,18 +31,18 @@ exec /usr/lib/frr/isisd -i "$PWD/isisd.pid" $common
 """
 OSPF = """router id 10.255.0.{number};
 protocol device {{ scan time 1; }}
-protocol kernel {{ metric 0; ipv4 {{ export filter {{ krt_metric = ospf_metric1; accept; }}; }}; }}
-protocol ospf {{ area 0 {{ interface "igp*" {{ type ptp; hello 1; dead 4; }}; interface "lo" {{ stub; }}; {more} }}; }}
+protocol kernel {{ kernel table 100; ipv4 {{ export filter {{ krt_rtt = ospf_metric1; accept; }}; }}; }}
+protocol ospf {{ area 0 {{ interface "igp*" {{ type ptp; hello 1; dead 4; }}; interface "lo" {{ stub; }}; }}; }}
 """
 
 
-def start_daemon(net, host, number, links, more=""):
+def start_daemon(net, host, number, links):
     if IS_ISIS:
         os.mkdir(f"{net.files}/{host}.frr")
         net.write(f"{host}.frr/frr.conf", "".join(map(ISIS_LINK.format, links)) + ISIS.format(number))
         net.spawn(host, f"{host}-igp", "unshare", "--mount", "sh", "-c", START_FRR, f"{net.files}/{host}.frr")
     else:
-        file = net.write(f"{host}.conf", OSPF.format(number=number, more=more))
+        file = net.write(f"{host}.conf", OSPF.format(number=number))
         net.spawn(host, f"{host}-igp", "bird", "-f", "-c", file, "-s", f"{net.files}/{host}.ctl")
 
 
@@ -70,7 +71,7 @@ def check(net):
 
     def knows_pes(host):
         time.sleep(0.1)
-        return all(f"{address} " in net.sh(host, "ip route") for address in PES.values())
+        return all(f"{address} " in net.sh(host, f"ip route show table {TABLE}", check=False) for address in PES.values())
 
     assert wait_for(lambda: all(map(knows_pes, nodes)), 90), "the IGP does not converge"
     pair.start()
@@ -93,10 +94,12 @@ def check(net):
     connect("e1", True)
     found += follows("e1", "it returns")
     if not IS_ISIS:
-        text = OSPF.format(number=99, more="").replace('interface "igp*"', 'interface "igp1" { type ptp; hello 1; dead 4; cost 500; }; interface "igp*"')
+        text = OSPF.format(number=99).replace('interface "igp*"', 'interface "igp1" { type ptp; hello 1; dead 4; cost 500; }; interface "igp*"')
         net.write("core.conf", text)
         net.sh("core", f"birdc -s {net.files}/core.ctl configure")
         found += follows("e2", "its cost rises")
+    if found:
+        return found
     time.sleep(2)
     updates = client.updates
     for index, host in enumerate(nodes):

@@ -522,6 +522,26 @@ fn a_hook_takes_the_place_of_uplinks() {
 }
 
 #[test]
+fn costs_are_learned_from_the_kernel_or_from_bgp_ls() {
+    let parse = |keys: &str| {
+        Config::parse(&format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            igp = {{ {keys} }}"
+        ))
+    };
+    let table = |keys| parse(keys).unwrap().kernel_table();
+    assert_eq!(table("kernel_table = 7, track = ['10.0.0.0/8']"), Some(7));
+    assert_eq!(table("routers = ['::7']"), None);
+    for both in [
+        "routers = ['10.0.0.1']",
+        "location.a.routers = ['10.0.0.1']",
+    ] {
+        let error = parse(&format!("kernel_table = 7, {both}")).err().unwrap();
+        assert!(error.to_string().contains("not from both"), "{error}");
+    }
+}
+
+#[test]
 fn the_examples_load_and_need_no_other_file_afterwards() {
     for entry in std::fs::read_dir(in_repository("examples")).unwrap() {
         let path = entry.unwrap().path();

@@ -28,6 +28,11 @@ const ROUTE: usize = 12;
 /// Who has installed a route: BIRD, and FRR's IS-IS and OSPF.
 const IGP_PROTOCOLS: [u8; 3] = [12, 187, 188];
 
+/// RTA_GATEWAY, RTA_MULTIPATH, RTA_VIA and RTA_NH_ID.
+const NEXT_HOP_ATTRIBUTES: [u16; 4] = [5, 9, 18, 30];
+
+const RTAX_RTT: u16 = 4;
+
 /// What the writer asks of a node.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct KernelQuery {
@@ -115,16 +120,22 @@ fn dump(query: KernelQuery) -> io::Result<KernelRoutes> {
     Ok(routes)
 }
 
-/// None for a default route, which has no destination.
+/// None for a default route, which has no destination, and for the node's own subnets, which outlast its adjacencies.
 fn route_in(body: &[u8], family: u8) -> Option<(Prefix, u32)> {
     let (head, rest) = body.split_first_chunk::<ROUTE>()?;
     let value = |wanted| Some(attributes(rest).find(|(kind, _)| *kind == wanted)?.1);
+    NEXT_HOP_ATTRIBUTES.into_iter().find_map(value)?;
     let destination = value(libc::RTA_DST).filter(|_| head[0] == family)?;
     let address = match destination.try_into() {
         Ok::<[u8; 4], _>(octets) => IpAddr::from(octets),
         Err(_) => IpAddr::from(<[u8; 16]>::try_from(destination).ok()?),
     };
-    let metric = value(libc::RTA_PRIORITY).and_then(|bytes| bytes.try_into().ok());
+    // The kernel's metric is part of a route's key, and BIRD leaves the old route behind when that changes.
+    let mut metrics = value(libc::RTA_METRICS).into_iter().flat_map(attributes);
+    let rtt = metrics.find_map(|(kind, bytes)| (kind == RTAX_RTT).then_some(bytes));
+    let metric = rtt
+        .or(value(libc::RTA_PRIORITY))
+        .and_then(|bytes| bytes.try_into().ok());
     let metric = metric.map_or(0, u32::from_ne_bytes);
     Some((Prefix::new(address, head[1])?, metric))
 }
@@ -136,14 +147,17 @@ fn only_an_igps_unicast_routes_in_the_table_count_each_by_its_lowest_metric() {
         return;
     }
     let _sockets = veth();
+    ip("address add 10.9.0.2/24 dev vb");
     for route in [
-        "10.0.0.1/32 dev vb proto 187 metric 30 table 1000",
-        "10.0.0.1/32 dev vb proto 188 metric 20 table 1000",
-        "10.0.1.0/24 dev vb proto 12 table 1000",
-        "default dev vb proto 187 table 1000",
-        "10.0.0.2/32 dev vb proto static table 1000",
+        "10.0.0.1/32 via 10.9.0.1 proto 187 metric 30 table 1000",
+        "10.0.0.1/32 via 10.9.0.1 proto 188 metric 20 table 1000",
+        "10.0.1.0/24 via 10.9.0.1 proto 12 table 1000",
+        "default via 10.9.0.1 proto 187 table 1000",
+        "10.0.0.2/32 via 10.9.0.1 proto static table 1000",
+        "10.0.2.0/24 dev vb proto 12 table 1000",
+        "10.0.3.0/24 via 10.9.0.1 proto 12 metric 32 rtt 77 table 1000",
         "unreachable 10.0.0.3/32 proto 12 table 1000",
-        "10.0.0.4/32 dev vb proto 187",
+        "10.0.0.4/32 via 10.9.0.1 proto 187",
     ] {
         ip(&format!("route add {route}"));
     }
@@ -154,7 +168,10 @@ fn only_an_igps_unicast_routes_in_the_table_count_each_by_its_lowest_metric() {
         });
         routes.map(|all| Vec::from_iter(all.iter().map(|route| format!("{} {}", route.0, route.1))))
     };
-    assert_eq!(read(1000, 2).unwrap(), ["10.0.0.1/32 20", "10.0.1.0/24 0"]);
+    assert_eq!(
+        read(1000, 3).unwrap(),
+        ["10.0.0.1/32 20", "10.0.1.0/24 0", "10.0.3.0/24 77"]
+    );
     assert!(read(7, 2).unwrap().is_empty());
     assert!(read(1000, 1).unwrap_err().to_string().contains("over 1"));
 }
