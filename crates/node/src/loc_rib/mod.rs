@@ -41,6 +41,7 @@ pub(crate) struct Applying {
     /// nothing, and the cluster keeps it out of service.
     unreadable: Option<u64>,
     decisions: Decisions,
+    pub(crate) run: rib::RunJobs,
     health: Health,
     /// The Loc-RIB's newest change, as the sessions were last told.
     told_change: LogIndex,
@@ -68,6 +69,7 @@ impl Applying {
             view: None,
             unreadable: None,
             decisions: Decisions::new(threads.loc_rib()),
+            run: rib::run_in_turn(),
             health: Health::new(threads, now),
             told_change: LogIndex(0),
             reported: (LogIndex(0), now),
@@ -280,7 +282,7 @@ impl Applying {
             return false;
         };
         guard::enter(&"applying the log");
-        let applied = self.decisions.step(view, now);
+        let applied = self.decisions.step(view, &self.run, now);
         // Our shards do not wait for others' decisions, but many of those call for a review of memory.
         if applied.own > 0 || applied.ends_a_wait || applied.bytes >= APPLY_BYTES_PER_STEP / 4 {
             let proposals = applied.own;

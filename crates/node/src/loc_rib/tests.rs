@@ -76,7 +76,7 @@ impl Pair {
             batch,
             map: self.view.map.clone(),
         });
-        self.donor.step(&self.view, self.now);
+        self.donor.step(&self.view, &rib::run_in_turn(), self.now);
     }
 
     fn decide(&mut self, prefix: Prefix, med: Option<u32>) {
@@ -143,6 +143,6 @@ fn a_table_is_copied_while_the_log_goes_on() {
 fn waiting_for_a_copy_is_no_news_to_other_stages() {
     let (Pair { view, now, .. }, mut decisions) = (Pair::new(), Decisions::default());
     decisions.start_after(LogIndex(5));
-    let applied = decisions.step(&view, now);
+    let applied = decisions.step(&view, &rib::run_in_turn(), now);
     assert!(!(decisions.is_complete() || applied.any || applied.ends_a_wait));
 }
