@@ -34,6 +34,26 @@ impl Suspects {
         }
     }
 
+    /// The same quarantine with no findings, for a thread that takes a part of the stage's work.
+    pub fn for_helper(&self) -> Suspects {
+        Suspects {
+            known: Arc::clone(&self.known),
+            ..Suspects::default()
+        }
+    }
+
+    /// Makes the findings of such a thread its own.
+    pub fn take_over(&mut self, helpers: Suspects) {
+        if helpers.is_ahead_of_log {
+            Arc::make_mut(&mut self.known).merge(&helpers.found);
+            self.found.merge(&helpers.found);
+            self.is_ahead_of_log = true;
+        }
+        self.count += helpers.count;
+        self.described.extend(helpers.described);
+        self.described.truncate(DESCRIBED);
+    }
+
     /// Whether it holds something that the other nodes may never hear of.
     pub fn is_ahead_of_log(&self) -> bool {
         self.is_ahead_of_log

@@ -16,11 +16,11 @@ use super::{
     cache::{Name, Takers, Verdict},
     pull::{Lane, Past, Pull},
     source::Scope,
-    steps::Work,
+    steps::{Steps, Work},
 };
 use crate::{
     Position, Span,
-    limits::{BUDGET_PER_ROUTE, IDLE_TRIMS, LOADED_ROUTES},
+    limits::{BUDGET_PER_ROUTE, IDLE_TRIMS, LOAD_WORK_BYTES, LOADED_ROUTES},
     loc_rib::Deferral,
 };
 
@@ -28,7 +28,9 @@ use crate::{
 const LONE_ASKERS: u32 = 1;
 /// So many peers with a backlog wait while their table is loaded.
 const CROWD: usize = 8;
-/// They wait for so many trims at most, which is 30 s, and from then on in every other.
+/// In a load, backlogs get so many times the work that the new routes have taken.
+const LOAD_SHARES: usize = 4;
+/// A crowd waits for so many trims at most, which is 30 s, and from then on in every other.
 const MOST_WAITED_TRIMS: u32 = 120;
 
 #[derive(Default)]
@@ -141,6 +143,16 @@ impl Demand {
             asked.idle_trims <= IDLE_TRIMS / 2
         });
         self.steps.shrink_to(2 * self.steps.len());
+    }
+}
+
+impl Steps {
+    /// A first table that is sent more slowly than the tables grow does not end before the load. Its view then pins
+    /// an old value for every route, and the whole table is encoded once more. So this follows the pace of the load.
+    #[inline]
+    pub(super) fn bulk_bytes_in_a_load(&self) -> usize {
+        let bytes = LOAD_SHARES * self.spent_bytes[Work::Urgent as usize];
+        usize::from(self.demand.is_growing()) * bytes.min(LOAD_WORK_BYTES)
     }
 }
 

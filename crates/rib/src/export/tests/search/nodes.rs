@@ -33,6 +33,7 @@ impl Node {
             ..Exporter::default()
         };
         exporter.limit(pick(&[0, 8000, 1 << 20, 1 << 20]));
+        exporter.spread_over(limits.step_changes.min(4), &crate::run_in_turn());
         Node {
             table: LocRib::default(),
             rules: ExportRules::default(),
