@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, Hash};
 use hashbrown::HashTable;
 
 use crate::{
-    key_map::Map,
+    map::Map,
     secret::SecretHash,
     warm::{prefetch, prefetch_slice},
 };

@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 use hashbrown::HashTable;
 
 use crate::{
-    family::TableFormat,
-    key_map::{KeyMap, trim},
-    secret::SecretHash,
-    warm::likely_value,
+    family::TableFormat, key_map::KeyMap, map::trim, secret::SecretHash, warm::likely_value,
 };
 
 /// So many paths of a key lie in the hash table.

@@ -41,7 +41,7 @@ use bytes::Bytes;
 use config::{Config, LocationId};
 use serde::{Deserialize, Serialize};
 
-pub use self::lanes::{Lanes, MOST_LANES, RouteBatch, RunJobs, Turn, run_in_turn};
+pub use self::lanes::{Lanes, MOST_LANES, RouteBatch, Turn};
 pub use self::postponed::{Gathering, Progress};
 use self::{
     import_rules::RulesByVersion,

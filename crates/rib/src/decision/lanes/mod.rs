@@ -16,22 +16,14 @@ use config::{Config, LocationId};
 pub use self::intake::RouteBatch;
 use super::{Explained, Gathering, Progress, Shards, postponed};
 use crate::{
-    LocRib, LogIndex, PolicyVersion, RoasAndCosts, SessionId, ShardId, Source, limits::BATCH_BYTES,
-    roas_and_costs::Producer,
+    LocRib, LogIndex, PolicyVersion, RoasAndCosts, RunJobs, SessionId, ShardId, Source,
+    limits::BATCH_BYTES, roas_and_costs::Producer,
 };
 
 /// Every lane reads all routes of the feed to find its own, so more would gain little.
 pub const MOST_LANES: usize = 4;
 /// Waking other threads takes as long as deciding so many routes.
 const PARALLEL_ROUTES: usize = 256;
-
-/// Calls each job once, on as many threads as it likes, and returns when all are done.
-pub type RunJobs = Arc<dyn Fn(&mut [&mut (dyn FnMut() + Send)]) + Send + Sync>;
-
-/// A [`RunJobs`] that needs no other thread.
-pub fn run_in_turn() -> RunJobs {
-    Arc::new(|jobs| jobs.iter_mut().for_each(|job| job()))
-}
 
 /// The paths of the shards that this node owns, or stands by for. [`Shards`] describes the methods.
 pub struct Lanes {
