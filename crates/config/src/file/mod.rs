@@ -215,6 +215,8 @@ pub(crate) struct Steering {
     /// The MAC of each gateway, by its address. ARP and neighbour discovery cannot change these.
     #[serde(default)]
     pub(crate) gateway_macs: BTreeMap<At<String>, At<String>>,
+    /// In `routed` mode: no BGP with the gateways. The program `steering-hook`, beside each node's file, moves the route.
+    pub(crate) hook: Option<At<bool>>,
     /// In `routed` mode, the AS from which nodes announce the service addresses. Default: the router's.
     pub(crate) asn: Option<At<u32>>,
     /// In `routed` mode, the TCP-MD5 key of the nodes' sessions with their routers.
@@ -264,7 +266,9 @@ pub(crate) struct Igp {
     /// Loopback addresses of routers next to the reflector. Costs are learned from BGP-LS, and counted from
     /// the first of these that is in the IGP.
     pub(crate) routers: Option<At<Vec<IpAddr>>>,
-    /// Addresses or prefixes of next hops whose paths lose to all others while the IGP has no route to them. It needs `routers`.
+    /// In place of `routers`: the routing table in which an IGP daemon on each node installs its routes. 254 is the main one.
+    pub(crate) kernel_table: Option<At<std::num::NonZeroU32>>,
+    /// Addresses or prefixes of next hops whose paths lose to all others while the IGP has no route to them. It needs `routers` or `kernel_table`.
     #[serde(default)]
     pub(crate) track: Texts,
     /// The cost of a next hop that is not listed. Default: more than any that is.
@@ -336,14 +340,14 @@ pub(crate) struct DefaultOriginate {
     pub(crate) policy: Option<At<Names>>,
 }
 
-/// TCP-MD5 keys that are all accepted, so that peers can change theirs one by one.
+/// TCP-MD5 or TCP-AO keys that are all accepted, so that peers can change theirs one by one.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct KeyChain {
     /// One to three keys, by ids from 0 to 255.
     #[serde(default)]
     pub(crate) key: BTreeMap<At<String>, Key>,
-    /// The id of the key that we try first when we open a connection. Default: the highest.
+    /// The id of the key that we try first when we open a connection, and that TCP-AO asks the peer for. Default: the highest.
     pub(crate) preferred: Option<At<u8>>,
 }
 
@@ -355,6 +359,15 @@ pub(crate) struct Key {
     pub(crate) password: Option<At<Secret>>,
     /// A file that holds that secret, relative to this one. Other users must have no access to it.
     pub(crate) password_file: Option<At<String>>,
+    /// This makes it a TCP-AO key (RFC 5925). Default: it is a TCP-MD5 key.
+    #[schemars(with = "Option<String>", extend("enum" = ao::Algorithm::ALL))]
+    pub(crate) algorithm: Option<ao::Algorithm>,
+    /// The KeyID in our segments, which is the peer's RecvID. Default: the key's id.
+    pub(crate) send_id: Option<At<u8>>,
+    /// The KeyID in the peer's segments, which is its SendID. Default: the key's id.
+    pub(crate) receive_id: Option<At<u8>>,
+    /// Whether the MAC covers the other TCP options. Default: true.
+    pub(crate) include_options: Option<At<bool>>,
 }
 
 /// Settings that peers share.
