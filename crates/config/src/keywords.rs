@@ -92,3 +92,31 @@ pub enum Monitored {
     /// The best paths (RFC 9069).
     LocRib,
 }
+
+/// How messages reach a syslog server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Transport {
+    /// With octet counting (RFC 6587). Events wait while the server is down.
+    #[default]
+    Tcp,
+    /// One to a datagram (RFC 5426).
+    Udp,
+}
+
+/// The facility of the messages.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Facility {
+    #[default]
+    Daemon = 3,
+    Local0 = 16,
+    Local1,
+    Local2,
+    Local3,
+    Local4,
+    Local5,
+    Local6,
+    Local7,
+}

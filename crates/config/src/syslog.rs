@@ -2,56 +2,12 @@
 
 use std::net::SocketAddr;
 
-use schemars::JsonSchema;
-use serde::Deserialize;
-
 use crate::check::{Checked, require};
-use crate::file::At;
+use crate::file::SyslogKeys;
+use crate::{Facility, Transport};
 
 /// The nodes remember how far the stream to each has come.
 pub const MOST_SYSLOG_SERVERS: usize = 4;
-
-/// A syslog server, to which the leader sends the cluster's events from its own address.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct SyslogKeys {
-    /// Its address and port, such as "192.0.2.9:514" or "[2001:db8::9]:514".
-    address: At<String>,
-    /// Default: "tcp".
-    #[serde(default)]
-    transport: Transport,
-    /// Default: "daemon".
-    #[serde(default)]
-    facility: Facility,
-}
-
-/// How messages reach a syslog server.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Transport {
-    /// With octet counting (RFC 6587). Events wait while the server is down.
-    #[default]
-    Tcp,
-    /// One to a datagram (RFC 5426).
-    Udp,
-}
-
-/// The facility of the messages.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Facility {
-    #[default]
-    Daemon = 3,
-    Local0 = 16,
-    Local1,
-    Local2,
-    Local3,
-    Local4,
-    Local5,
-    Local6,
-    Local7,
-}
 
 /// A syslog server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,8 +9,6 @@ use cluster::Settings;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::revisions::Refused;
-
 const MOST_TOKENS: usize = 256;
 const LONGEST_NAME: usize = 64;
 
@@ -85,8 +83,8 @@ impl Tokens {
         is_good.then_some(()).ok_or(rule)
     }
 
-    /// These and one more.
-    pub fn with(&self, name: &str, token: Token) -> Result<Tokens, Refused> {
+    /// These and one more, or why that cannot be.
+    pub fn with(&self, name: &str, token: Token) -> Result<Tokens, String> {
         let mut more = self.clone();
         let refusal = match more.0.insert(name.to_owned(), token) {
             Some(_) => format!("there is a token {name} already; to replace it, remove it first"),
@@ -95,7 +93,7 @@ impl Tokens {
             }
             None => return Ok(more),
         };
-        Err(Refused::Conflict(refusal))
+        Err(refusal)
     }
 
     /// These but for one. None if there is no such token.

@@ -1,4 +1,4 @@
-//! The keys of RPKI, RT-constrain, BMP, BFD and the removal of private ASes, as they are written.
+//! The keys of RPKI, RT-constrain, BMP, syslog, BFD and the removal of private ASes, as they are written.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{At, Texts};
-use crate::Monitored;
+use crate::{Facility, Monitored, Transport};
 
 /// Where ROAs come from, for `match.rpki` in import policies.
 #[derive(Deserialize, JsonSchema)]
@@ -53,6 +53,20 @@ pub(crate) struct CollectorKeys {
     pub(crate) tables: Option<BTreeSet<Monitored>>,
     /// The seconds between statistics reports, or 0 for none. Default: 60.
     pub(crate) statistics_interval: Option<u16>,
+}
+
+/// A syslog server, to which the leader sends the cluster's events from its own address.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SyslogKeys {
+    /// Its address and port, such as "192.0.2.9:514" or "[2001:db8::9]:514".
+    pub(crate) address: At<String>,
+    /// Default: "tcp".
+    #[serde(default)]
+    pub(crate) transport: Transport,
+    /// Default: "daemon".
+    #[serde(default)]
+    pub(crate) facility: Facility,
 }
 
 /// BFD with a group's peers (RFC 5880), single-hop or multihop as each peer chooses.

@@ -18,7 +18,9 @@ use serde::Deserialize;
 
 use crate::error::Mistake;
 use crate::{Mode, NextHop, Role, Secret};
-pub(crate) use features::{BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent};
+pub(crate) use features::{
+    BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent, SyslogKeys,
+};
 use policy::{AsSet, CommunitySet, Policy, PrefixSet};
 
 /// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
@@ -128,7 +130,7 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) bmp: Vec<CollectorKeys>,
     #[serde(default)]
-    pub(crate) syslog: Vec<crate::syslog::SyslogKeys>,
+    pub(crate) syslog: Vec<SyslogKeys>,
     #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]

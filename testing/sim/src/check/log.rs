@@ -105,9 +105,9 @@ impl Log {
             return same.then(Vec::new).ok_or_else(|| bad("its own decisions"));
         }
         let (proposer, seen, batch) = batches.entry(index).or_insert(entry);
-        let touched = std::cell::RefCell::new(Vec::new());
+        let touched = std::sync::Mutex::new(Vec::new());
         let unfenced = |shard: ShardId| {
-            touched.borrow_mut().push(shard);
+            touched.lock().unwrap().push(shard);
             let shard = map.shards[usize::from(shard.0)];
             shard.owner == *proposer && shard.epoch.index() <= seen.index()
         };
@@ -133,7 +133,7 @@ impl Log {
             paths.collect()
         };
         let chosen = |prefix| locations.map(|location| ranking(prefix, location));
-        let touched = touched.into_inner();
+        let touched = touched.into_inner().unwrap();
         let prefixes = touched.iter().filter_map(|shard| self.prefixes.get(shard));
         for key in prefixes.clone().flatten().map(|&it| vpn::key(it)) {
             let best = table.get(key.clone()).and_then(|it| it.best());

@@ -83,7 +83,7 @@ pub(in crate::api) async fn add(
         time_s: unix_time().as_secs(),
         by: audit::caller(),
     };
-    let add = |tokens: &Tokens| Ok(tokens.with(&name, token.clone())?);
+    let add = |tokens: &Tokens| tokens.with(&name, token.clone()).map_err(Failure::conflict);
     let outcome = api.edit_tokens(format!("added token {name}"), add).await?.0;
     Ok(Json(NewToken { secret, outcome }))
 }
