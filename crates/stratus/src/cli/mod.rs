@@ -7,12 +7,14 @@ mod client;
 mod create;
 mod doctor;
 mod dump;
+mod history;
 mod migrate;
 mod nodes;
 mod outside;
 mod peer_edits;
 mod seen;
 mod text;
+mod tokens;
 mod upgrade;
 
 use std::io::{ErrorKind, Write};
@@ -58,6 +60,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             let call = api.get("/v1/why").query(model::WhyQuery { prefix, to })?;
             wait(call.show(answers::explanation))
         }
+        Command::History(asked) => wait(history::history(api, asked)),
         Command::Events { follow, peer } => {
             let call = api.get("/v1/events").query(EventQuery { follow, peer })?;
             wait(call.show_each(text::event))
@@ -84,6 +87,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             wait(nodes::wait_until_ready(api, redundant, timeout))
         }
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
+        Command::Token(what) => wait(tokens::token(api, what)),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
         Command::Import(asked) => migrate::import(asked),
         Command::Compare(asked) => wait(migrate::compare(api, asked)),
@@ -167,6 +171,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Show::Churn(asked) => history::churn(api, asked).await,
         Show::Rpki { prefix } => {
             let call = api
                 .get("/v1/rpki")
