@@ -161,7 +161,7 @@ impl Access {
             }
         };
         let holder = holder.ok_or_else(|| {
-            let error = "this needs a token from `stratus token add`, or the one in admin.token or reader.token";
+            let error = "this needs the token in admin.token or reader.token, or one from `stratus token add`";
             Failure(StatusCode::UNAUTHORIZED, error.to_owned())
         })?;
         let needed = match request.extensions.get::<MatchedPath>() {
