@@ -106,13 +106,13 @@ impl<F: TableFormat> Table<F> {
         routes: &[F::Key],
     ) {
         self.barrier.advance(reports);
-        let mut covered =
-            Vec::from_iter(routes.iter().map(|key| (key.clone(), RowId::NONE, index)));
+        let single = |key: &F::Key| (key.clone(), RowId::NONE, index, F::shard(key));
+        let mut covered = Vec::from_iter(routes.iter().map(single));
         for &(shard, passed) in reports {
             let announced = &mut self.unproven[shard.index()].announced;
             while let Some(it) = announced.pop_front_if(|it| it.index <= passed) {
                 if it.row != RowId::NONE {
-                    covered.push((it.key, it.row, passed));
+                    covered.push((it.key, it.row, passed, shard));
                 }
             }
         }
@@ -123,21 +123,27 @@ impl<F: TableFormat> Table<F> {
                     .map(|it| it.bucket.0 as u8),
             );
             self.warm_values(run.iter().map(|it| it.1));
-            for (key, hint, passed) in run {
-                self.drop_fallbacks(key, *hint, *passed, index);
+            for (key, hint, passed, shard) in run {
+                self.drop_fallbacks((*shard, key), *hint, *passed, index);
             }
         }
     }
 
     /// A decision that has replaced the one which has `passed` keeps them.
     #[inline]
-    fn drop_fallbacks(&mut self, key: &F::Key, hint: RowId, passed: LogIndex, index: LogIndex) {
-        let Some(id) = self.pages.find_at(key, hint) else {
+    fn drop_fallbacks(
+        &mut self,
+        (shard, key): (ShardId, &F::Key),
+        hint: RowId,
+        passed: LogIndex,
+        index: LogIndex,
+    ) {
+        let Some(id) = self.pages.find_at((shard, key), hint) else {
             return;
         };
         let value = self.pages.row(id).value;
         if (self.values.link_of(&value)).is_some_and(|it| it.decided_at <= passed)
-            && !self.unproven[F::shard(key).index()].is_provisional(key)
+            && !self.unproven[shard.index()].is_provisional(key)
         {
             let proven = self.values.hold(self.values.proven(value));
             self.set(id, proven, index);

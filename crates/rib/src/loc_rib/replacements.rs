@@ -10,11 +10,9 @@ use std::hash::BuildHasher;
 use ids::LogIndex;
 
 use crate::{
-    Decision,
     family::TableFormat,
     position::Bucket,
     secret::SecretHash,
-    target_filter::targets_of,
     warm::{WARM_RUN, prefetch},
 };
 
@@ -53,32 +51,31 @@ impl Replacements {
         self.last
     }
 
-    /// Follows a route from one decision to the next, in a table of so many `routes`.
-    pub(super) fn note_change<F: TableFormat>(
+    /// Notes that a route has arrived in a table of so many `routes`.
+    pub(super) fn note_arrival<F: TableFormat>(
         &mut self,
-        (key, bucket): (&F::Key, Bucket),
-        [old, new]: [Option<Decision<'_>>; 2],
+        route: (&F::Key, Bucket),
         index: LogIndex,
         routes: usize,
     ) {
-        let placed = || (SecretHash.hash_one(F::without_rd(key)), bucket);
-        match (old, new) {
-            (_, None) => {
-                let placed = placed();
-                prefetch(self.cell(placed.0));
-                self.withdrawn.push(placed);
-            }
-            (Some(old), Some(new)) if all_targets(old).eq(all_targets(new)) => {}
-            _ => {
-                self.grow_for(routes);
-                let placed = placed();
-                prefetch(self.cell(placed.0));
-                self.arrived.push((placed, index));
-                if self.arrived.len() == WARM_RUN {
-                    self.note_arrivals();
-                }
-            }
+        self.grow_for(routes);
+        let placed = self.prefetch::<F>(route);
+        self.arrived.push((placed, index));
+        if self.arrived.len() == WARM_RUN {
+            self.note_arrivals();
         }
+    }
+
+    pub(super) fn note_withdrawal<F: TableFormat>(&mut self, route: (&F::Key, Bucket)) {
+        let placed = self.prefetch::<F>(route);
+        self.withdrawn.push(placed);
+    }
+
+    #[inline]
+    fn prefetch<F: TableFormat>(&mut self, (key, bucket): (&F::Key, Bucket)) -> Placed {
+        let hash = SecretHash.hash_one(F::without_rd(key));
+        prefetch(self.cell(hash));
+        (hash, bucket)
     }
 
     pub(super) fn end_batch(&mut self) {
@@ -135,8 +132,4 @@ impl Replacements {
 
 fn high_half(hash: u64) -> u32 {
     (hash >> 32) as u32
-}
-
-fn all_targets(decision: Decision<'_>) -> impl Iterator<Item = u64> {
-    decision.paths().flat_map(|path| targets_of(path.attrs))
 }

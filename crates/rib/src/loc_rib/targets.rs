@@ -11,6 +11,7 @@ use ids::LogIndex;
 use super::{
     page::{Page, Row, Seen},
     pages::RowId,
+    store::DecisionId,
     table::Table,
     values::{Value, Values},
 };
@@ -101,16 +102,24 @@ fn for_each_entry(decision: Decision<'_>, bucket: Bucket, mut each: impl FnMut((
 }
 
 impl<F: TableFormat> Table<F> {
+    /// Whether the paths of two decisions have the same targets, one by one. Most changes leave those as they are.
+    #[inline]
+    pub(super) fn have_same_targets(&self, old: DecisionId, new: DecisionId) -> bool {
+        let targets = |id| {
+            let paths = self.decision(id).paths();
+            paths.flat_map(|path| targets_of(path.attrs).chain([ANY]))
+        };
+        old == new || targets(old).eq(targets(new))
+    }
+
     /// Enters the value that a row has just been given.
     #[inline]
     pub(super) fn index_targets(&mut self, id: RowId) {
         let page = self.pages.page_mut(id.page);
-        let Row { key, bucket, value } = &page.rows[id.row as usize];
+        let Row { bucket, value, .. } = &page.rows[id.row as usize];
         // Routes that change alike are mostly neighbours, and the index covers every present value.
         let is_like = |it: &Row<F>| (it.bucket, it.value.id) == (*bucket, value.id);
-        if !F::family(key).is_constrained()
-            || page.rows[..id.row as usize].last().is_some_and(is_like)
-        {
+        if page.rows[..id.row as usize].last().is_some_and(is_like) {
             return;
         }
         // Only a copy brings fallbacks that have not been this row's decision.
