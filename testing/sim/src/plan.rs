@@ -194,6 +194,11 @@ pub(crate) struct Revision {
 }
 
 impl Revision {
+    /// Whether a peer may have a session.
+    pub(crate) fn admits(&self, peer: usize) -> bool {
+        !self.unlisted.contains(&peer) && self.disabled.as_ref().is_none_or(|it| it.0 != peer)
+    }
+
     pub(crate) fn profile(&self, number: usize, mut peer: Profile) -> Profile {
         if let Some(&outlook) = self.moved.get(&number) {
             (peer.location, peer.add_path) = outlook;

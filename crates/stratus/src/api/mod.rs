@@ -18,6 +18,7 @@ mod nodes;
 mod operations;
 mod peers;
 mod questions;
+pub(crate) mod receipts;
 pub(crate) mod routes;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use tokio::time::Instant;
 pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
+pub(crate) use configuration::resets::listed;
 pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;

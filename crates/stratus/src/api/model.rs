@@ -415,6 +415,9 @@ pub(crate) struct Outcome {
     pub(crate) revision: String,
     /// When that was made, as the history has it.
     pub(crate) time_s: Option<u64>,
+    /// The log index for `/v1/receipts/{index}`. A dry run has none.
+    #[serde(default)]
+    pub(crate) index: Option<u64>,
     /// False after a dry run, and if the configuration was the same already.
     pub(crate) applied: bool,
     /// A rollback is in force although a majority of the nodes could not save it.

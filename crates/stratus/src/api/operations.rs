@@ -115,6 +115,8 @@ fn operations() -> Vec<Operation> {
             .query::<Confirmation>().gives::<Outcome>(),
         op("get /v1/config/history", "Versions, the newest first", configuration::history)
             .gives::<Vec<Revision>>(),
+        op("get /v1/receipts/{index}", "Wait until the clients have acknowledged a change", super::receipts::wait)
+            .query::<super::receipts::Patience>().gives::<super::receipts::Receipt>(),
         op("get /v1/audit", "Who has done what, the oldest first", super::audit::list)
             .gives::<Vec<super::Action>>(),
         op("post /v1/doctor", "Try what failover depends on", super::nodes::doctor::diagnose)

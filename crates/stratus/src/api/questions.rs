@@ -90,6 +90,8 @@ pub(super) enum Question {
     MayEdit(NodeId),
     /// Ends that turn.
     HasEdited(NodeId),
+    /// How far its peers have come with a change. Each thread has an answer.
+    Receipt(node::receipt::Inquiry),
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -178,6 +180,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, deciding, move |w, _| w.paths(&selection, room)).await
         }
         Question::Ages(paths) => encode_answer(super::routes::ages::answer(handle, paths).await),
+        Question::Receipt(inquiry) => {
+            encode_answer(handle.on_workers(move |it, _| it.answer(&inquiry)).await)
+        }
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {
             from,

@@ -121,6 +121,9 @@ pub(super) enum Command {
     Upgrade(super::upgrade::Upgrade),
     /// Wait until the node that is asked has joined the cluster, and is a standby for its share of the sessions
     Wait {
+        /// Wait instead until every client has acknowledged the change that returned this log index
+        #[arg(long, value_name = "NUMBER", conflicts_with = "redundant")]
+        index: Option<u64>,
         /// Also wait until the cluster is settled, and not degraded
         #[arg(long)]
         redundant: bool,

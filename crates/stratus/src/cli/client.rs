@@ -37,6 +37,8 @@ pub(super) struct Call<'a> {
     file_header: Option<String>,
     /// The answer is a stream, which takes long enough to be worth keeping from other users.
     is_long: bool,
+    /// For how long the node is asked to wait for the clients.
+    wait: std::time::Duration,
 }
 
 impl Connection {
@@ -48,6 +50,7 @@ impl Connection {
             body: Vec::new(),
             file_header: None,
             is_long: false,
+            wait: Default::default(),
         }
     }
 
@@ -229,13 +232,18 @@ impl Call<'_> {
         Ok(self)
     }
 
+    pub(super) fn waiting(mut self, seconds: u64) -> Self {
+        (self.wait, self.is_long) = (std::time::Duration::from_secs(seconds), true);
+        self
+    }
+
     pub(super) fn read_from(mut self, file: Option<&File>) -> anyhow::Result<Self> {
         self.file_header = file.map(serde_urlencoded::to_string).transpose()?;
         Ok(self)
     }
 
     async fn send(self) -> anyhow::Result<Incoming> {
-        let api = self.to.api;
+        let (api, wait) = (self.to.api, self.wait);
         let doubt = doubt(&self.method);
         let may_preview = matches!(self.method, Method::PUT | Method::DELETE)
             || self.method == Method::POST && self.path.split('?').next() == Some("/v1/config");
@@ -244,7 +252,7 @@ impl Call<'_> {
             self.send_by(sender, token).await
         };
         // The node gives up on a change first, and can say why.
-        let longest = crate::handle::CHANGE_TIMEOUT * 7 / 6 + api::LONGEST_CHANGE;
+        let longest = crate::handle::CHANGE_TIMEOUT * 7 / 6 + api::LONGEST_CHANGE + wait;
         let longest = longest + api::LONGEST_PREVIEW * u32::from(may_preview);
         let response = timeout(longest, exchange).await;
         response.with_context(|| format!("{api} does not answer{doubt}"))?

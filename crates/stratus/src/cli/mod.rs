@@ -11,6 +11,7 @@ mod migrate;
 mod nodes;
 mod outside;
 mod peer_edits;
+mod receipts;
 mod seen;
 mod text;
 mod upgrade;
@@ -80,9 +81,14 @@ pub(crate) fn main() -> anyhow::Result<()> {
             with,
             force,
         }) => create::recover(api, place, [with, without], force),
-        Command::Wait { redundant, timeout } => {
-            wait(nodes::wait_until_ready(api, redundant, timeout))
-        }
+        Command::Wait {
+            index,
+            redundant,
+            timeout,
+        } => match index {
+            Some(index) => wait(receipts::wait(api, index, timeout)),
+            None => wait(nodes::wait_until_ready(api, redundant, timeout)),
+        },
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
         Command::Import(asked) => migrate::import(asked),

@@ -614,6 +614,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),
     };
+    let receipt =
+        |index| format!("`stratus wait --index {index}` waits until the clients have it.\n");
+    let text = text + &outcome.index.map(receipt).unwrap_or_default();
     match outcome.underway {
         true => text + "Some prefixes may still follow an earlier version.\n",
         false => text,

@@ -20,6 +20,7 @@
 //! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
 //! | `counters` | each session's counters are those of the wire |
 //! | `ages` | each path is as old as its UPDATE |
+//! | `receipts` | a peer that is said to have a change has it |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
@@ -37,6 +38,7 @@ mod minority;
 mod needless;
 mod order;
 mod quiet;
+mod receipts;
 pub(crate) mod sessions;
 mod slots;
 mod stream;
@@ -113,6 +115,7 @@ pub(crate) struct Checks {
     slots: slots::Slots,
     pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
+    pub(crate) receipts: receipts::Receipts,
     pub(crate) tables: tables::Tables,
     /// During outages that end sessions.
     pub(crate) kept: Option<kept::Kept>,
@@ -134,6 +137,7 @@ impl Checks {
             slots: slots::Slots::new(plan.peers.iter().map(|peer| peer.end()).collect()),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
+            receipts: Default::default(),
             tables: Default::default(),
             kept: None,
         }
@@ -160,6 +164,7 @@ impl Checks {
         if let cluster::Event::Map(map) = event {
             self.health.map(map, now)?;
             self.slots.map(map)?;
+            self.receipts.map(map, now);
         }
         for (prefix, chosen) in self.log.event(node, event)? {
             self.order.decided(prefix, chosen, &self.ledger)?;
@@ -226,5 +231,6 @@ impl Checks {
         self.gap.disconnected(peer);
         self.hidden.disconnected(peer);
         self.minority.forget(peer);
+        self.receipts.forget(peer);
     }
 }

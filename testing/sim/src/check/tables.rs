@@ -27,8 +27,10 @@ pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, pe
         && !backbone::is_beyond(to, prefix, &path.route)
 }
 
-/// A path with its source and the preference that import gives it.
-type Imported<'a> = (&'a Announcement, Neighbour, u32);
+/// The LOCAL_PREF that import gives a path.
+fn preference(path: &Announcement, from: &Neighbour, revision: &Revision) -> u32 {
+    reference::local_pref(&path.route, from, revision.external_preference)
+}
 
 /// The best paths first, as many as any peer at `location` is sent.
 fn ranking<'a>(
@@ -37,42 +39,50 @@ fn ranking<'a>(
     peers: &[Profile],
     location: usize,
     revision: &Revision,
-) -> Vec<Imported<'a>> {
+) -> Vec<&'a Announcement> {
     let local = peers.iter().filter(|it| it.location == location);
     let Some(most) = local.map(|it| it.add_path.unwrap_or(1)).max() else {
         return Vec::new();
     };
     let ranked = paths.iter().map(|&path| {
         let from = neighbour(&peers[path.source], prefix);
-        let preference = reference::local_pref(&path.route, &from, revision.external_preference);
         let cost = revision.cost(&peers[path.source], location);
-        let rank = Rank::of(&path.route, &from, preference, cost);
-        ((path, from, preference), rank)
+        (
+            path,
+            Rank::of(&path.route, &from, preference(path, &from, revision), cost),
+        )
     });
-    (reference::ranking(ranked.collect(), |(path, ..)| path.route.next_hop))
+    (reference::ranking(ranked.collect(), |path| path.route.next_hop))
         .take(most)
         .collect()
 }
 
+/// A path as `peer` is sent it, if it is.
+pub(super) fn exported(
+    path: &Announcement,
+    prefix: Prefix,
+    peers: &[Profile],
+    peer: usize,
+    revision: &Revision,
+) -> Attributes {
+    let (from, to) = (neighbour(&peers[path.source], prefix), &peers[peer]);
+    let form = Audience::of(&neighbour(to, prefix)).form();
+    let mut route = REFLECTOR.export(&path.route, &from, preference(path, &from, revision), form);
+    (route.communities).extend(revision.mark.into_iter().chain(to.mark));
+    route
+}
+
 /// What `peer` should hold of a prefix with this ranking.
 fn expected(
-    ranking: &[Imported],
+    ranking: &[&Announcement],
     prefix: Prefix,
     peers: &[Profile],
     peer: usize,
     revision: &Revision,
 ) -> Vec<Attributes> {
-    let to = &peers[peer];
-    let chosen = ranking.iter().take(to.add_path.unwrap_or(1));
-    let form = Audience::of(&neighbour(to, prefix)).form();
-    (chosen.filter(|(path, ..)| is_sent(peers, path, prefix, peer)))
-        .map(|(path, from, preference)| {
-            let mut route = REFLECTOR.export(&path.route, from, *preference, form);
-            route
-                .communities
-                .extend(revision.mark.into_iter().chain(to.mark));
-            route
-        })
+    let chosen = ranking.iter().take(peers[peer].add_path.unwrap_or(1));
+    (chosen.filter(|path| is_sent(peers, path, prefix, peer)))
+        .map(|path| exported(path, prefix, peers, peer, revision))
         .collect()
 }
 

@@ -141,6 +141,16 @@ impl Peer {
         (session.phase == Phase::Established).then_some(session.heard)
     }
 
+    /// Whether it has read an UPDATE on its present session.
+    pub(crate) fn has_read_update(&self) -> bool {
+        (self.session.as_ref()).is_some_and(|session| session.markers.has_read_update)
+    }
+
+    /// Whether it has read all that its TCP has received.
+    pub(crate) fn has_read_all(&self) -> bool {
+        self.tcp().is_none_or(Tcp::is_read)
+    }
+
     pub(crate) fn dialect(&self) -> Dialect {
         Dialect {
             most_labels: bgp::ByFamily::all(0),

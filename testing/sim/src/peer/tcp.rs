@@ -156,6 +156,10 @@ impl Tcp {
         self.room() < self.segment_size
     }
 
+    pub(super) fn is_read(&self) -> bool {
+        self.consumed == self.received.len()
+    }
+
     fn room(&self) -> usize {
         self.consumed + self.capacity - self.received.len()
     }

@@ -271,6 +271,7 @@ impl Script {
             self.world.checks.sessions.may_be_lost = false;
             self.world.checks.sessions.at_risk.clear();
         }
+        self.wait_until(|world| world.checks.receipts.all_have_come())?;
         info!("converged");
         self.world.compare_counters()?;
         if self.world.machines.iter().all(|it| it.has_wall_clock) {

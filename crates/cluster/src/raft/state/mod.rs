@@ -156,6 +156,7 @@ impl State {
             settings: record.settings.clone(),
             settings_version: record.version,
             policy_version: 0,
+            policy_indexes: Vec::new(),
             restart: crate::Restart::begin(0),
             cluster_mode: record.cluster_mode.clone(),
             last_offer: generation,

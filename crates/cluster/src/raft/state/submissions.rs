@@ -327,8 +327,9 @@ impl State {
     }
 
     fn configure(&mut self, map: &mut Map, settings: Settings, index: LogIndex) {
-        map.policy_version +=
-            u32::from(settings.import_fingerprint != map.settings.import_fingerprint);
+        if settings.import_fingerprint != map.settings.import_fingerprint {
+            map.begin_policy_version(index);
+        }
         map.preferred_nodes = Arc::new(map.preferred_nodes.under(&settings));
         map.settings = Arc::new(settings);
         map.settings_version += 1;

@@ -62,6 +62,7 @@ impl Rack {
             settings: Arc::new(crate::settings(&config)),
             settings_version: 1,
             policy_version: 0,
+            policy_indexes: Vec::new(),
         };
         let mut rack = Rack {
             announcer: Announcer::default(),

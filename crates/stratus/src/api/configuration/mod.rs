@@ -129,6 +129,7 @@ impl Api {
             }
             result => result?,
         }
+        outcome.index = self.index_of(outcome.version).await;
         let caveat = if outcome.unsaved { ", NOT SAVED" } else { "" };
         audit::note_result(format!("version {}{caveat}", outcome.version));
         Ok(outcome)
@@ -242,13 +243,23 @@ impl Api {
             .await
     }
 
+    /// The entry that made the text of `version`, which this node has applied, or that of a later one.
+    async fn index_of(&self, version: u64) -> Option<u64> {
+        let map = self.handle.status().await.ok()?.map?;
+        (map.settings_version >= version).then(|| map.policy_index().0)
+    }
+
     /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
     async fn keep(&self, old: &Running) -> Reply<Outcome> {
         self.require_speaking().await?;
         old.require_confirmed()?;
         self.handle.submit(Change::CheckDisks).await??;
         match self.in_force().await?.version {
-            current if current == old.version => Ok(outcome(old, Diff::default(), false)),
+            current if current == old.version => {
+                let mut outcome = outcome(old, Diff::default(), false);
+                outcome.index = self.index_of(current).await;
+                Ok(outcome)
+            }
             current => Err(Refusal::Conflict { current })?,
         }
     }
@@ -300,6 +311,7 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         version: old.version + u64::from(applied),
         revision: old.history.current(old.version).revision,
         time_s: old.history.time_s,
+        index: None,
         applied,
         unsaved: false,
         underway: false,

@@ -25,7 +25,7 @@ use crate::api::{Api, Failure};
 pub(super) const NAMED_SESSIONS: usize = 20;
 
 /// The first few of `all`, and how many are left out.
-pub(super) fn listed(all: impl ExactSizeIterator<Item = String>, most: usize) -> String {
+pub(crate) fn listed(all: impl ExactSizeIterator<Item = String>, most: usize) -> String {
     let more = all.len().saturating_sub(most);
     let first = Vec::from_iter(all.take(most)).join(", ");
     match more {
