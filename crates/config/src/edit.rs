@@ -223,7 +223,10 @@ impl Config {
         })
     }
 
-    fn edit(&self, change: impl FnOnce(&mut DocumentMut) -> Option<()>) -> Result<Config, Error> {
+    pub(crate) fn edit(
+        &self,
+        change: impl FnOnce(&mut DocumentMut) -> Option<()>,
+    ) -> Result<Config, Error> {
         let turn = crate::shared::turn();
         let edited = self.text.parse().ok().and_then(|mut document| {
             change(&mut document)?;

@@ -83,7 +83,7 @@ impl Footprint {
     pub(crate) fn with(self, file: &File, groups: usize, policies_bytes: usize) -> Footprint {
         let elsewhere = file.igp.location.values().map(|it| it.costs.len());
         let costs = file.igp.costs.len() + elsewhere.sum::<usize>();
-        let others = groups * GROUP_BYTES + file.peer.len() * PEER_BYTES;
+        let others = groups * GROUP_BYTES + (file.peer.len() + 2 * file.route.len()) * PEER_BYTES;
         Footprint {
             // The allocator rounds each block up.
             compiled_bytes: policies_bytes / 8 * 9 + others + costs * COST_BYTES,

@@ -1,6 +1,6 @@
 //! The parts of a checked configuration, with names resolved and defaults filled in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub struct Router {
     pub addresses: Vec<IpAddr>,
     /// Peers that are kept down for now, each with what it is told, if anything (RFC 9003).
     pub disabled_peers: BTreeMap<IpAddr, String>,
+    /// Peers whose routes, and the routes that they are sent, are a last resort (RFC 8326).
+    pub drained_peers: BTreeSet<IpAddr>,
 }
 
 impl Router {
@@ -201,7 +203,7 @@ impl Group {
         if family != bgp::Family::RtConstrain || !self.rt_constrain.sends_memberships {
             return self.location;
         }
-        let rules = (self.role, self.export.fingerprint(), self.location);
+        let rules = (self.role, self.export.fingerprint_of_terms(), self.location);
         LocationId((fingerprint(&rules) as u32).max(1))
     }
 

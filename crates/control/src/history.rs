@@ -115,6 +115,9 @@ pub struct History {
     /// as that can be rolled back. An earlier release did not write this.
     #[serde(skip_serializing_if = "Option::is_none")]
     held_peers: Option<BTreeSet<IpAddr>>,
+    /// The drains and own routes in force that commands have made, and not files. An earlier release drops this.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub held_orders: BTreeSet<String>,
 }
 
 impl History {
@@ -210,6 +213,7 @@ impl History {
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
             held_peers: Some(self.held_peers()),
+            held_orders: self.held_orders.clone(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A file, a rollback and a confirmation must name the revision that their author last saw, so that
 //! they cannot quietly undo a change that came a moment, or a week, before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -137,6 +137,8 @@ pub enum Terms {
     },
     /// The same, for a removal that may leave too few nodes, or an addition that may overfill one.
     Forced,
+    /// It removes routes whose time is over, and does not depend on the disks either.
+    Expiry,
     /// It undoes a change, and so must not depend on the disks.
     Rollback {
         /// The change was not confirmed in time.
@@ -329,13 +331,25 @@ impl Running {
     /// Those of them that stay down although `new`, from `source`, does not list them. Besides `peer enable`,
     /// only a rollback of that very `peer disable`, as the last change, lets one up.
     pub fn kept_disabled(&self, source: &Source, new: &Config) -> Vec<IpAddr> {
-        let last = || self.history.before_last_change(self.config.text());
-        if matches!(*source, Source::Version(to) if to.is_none() || to == last()) {
+        if self.undoes_last_change(source) {
             return Vec::new();
         }
         let mut kept = self.held_peers();
         kept.retain(|it| !new.router.disabled_peers.contains_key(it));
         kept
+    }
+
+    /// The same for the drains and routes that commands have made.
+    pub fn kept_orders(&self, source: &Source) -> BTreeSet<String> {
+        match self.undoes_last_change(source) {
+            true => BTreeSet::new(),
+            false => self.history.held_orders.clone(),
+        }
+    }
+
+    fn undoes_last_change(&self, source: &Source) -> bool {
+        let last = || self.history.before_last_change(self.config.text());
+        matches!(*source, Source::Version(to) if to.is_none() || to == last())
     }
 
     /// Checks a proposal that leads to `new`, and says what kind of change it is.
@@ -423,6 +437,11 @@ impl Running {
             None if origin != Origin::Command => history.note_disabled_by_file(&self.config, new),
             None => {}
         }
+        let is_held = |(name, is_old): &(String, bool)| match is_old {
+            true => self.history.held_orders.contains(name),
+            false => origin == Origin::Command,
+        };
+        history.held_orders = (new.orders(&self.config).filter(is_held).map(|it| it.0)).collect();
         match terms {
             Terms::Usual {
                 confirm_within_s,
@@ -435,7 +454,7 @@ impl Running {
             Terms::Rollback { has_timed_out } => {
                 (history.has_timed_out, history.is_rollback) = (has_timed_out, true)
             }
-            Terms::Forced => {}
+            Terms::Forced | Terms::Expiry => {}
         }
         let revision = history.current(self.version + 1).revision;
         // Whoever asked for the timer may try the same file again.
@@ -452,10 +471,15 @@ impl Running {
 }
 
 impl Terms {
+    /// Whether it is refused when disks or nodes do not answer.
+    pub fn can_wait(self) -> bool {
+        matches!(self, Terms::Usual { .. } | Terms::Forced)
+    }
+
     /// Whether the log takes the change without its safety checks.
     pub fn is_forced(self, old: &Config, new: &Config) -> bool {
         match self {
-            Terms::Usual { .. } => false,
+            Terms::Usual { .. } | Terms::Expiry => false,
             Terms::Forced => true,
             // That would also force a removal.
             Terms::Rollback { .. } => membership(new) == membership(old),

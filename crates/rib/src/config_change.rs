@@ -6,6 +6,8 @@ use config::{Config, Group, Location};
 pub(crate) fn may_change_table(old: &Config, new: &Config) -> bool {
     let differs = |(was, is): (&Group, &Group)| (was.role, was.families) != (is.role, is.families);
     old.import_fingerprint() != new.import_fingerprint()
+        || old.routes != new.routes
+        || old.router.drained_peers != new.router.drained_peers
         || has_other_routers(old, new)
         || has_other_caches(old, new)
         || Config::groups_across(old, new).any(differs)

@@ -213,6 +213,7 @@ async function refreshEvents() {
 }
 
 const linkTo = (address) => Object.assign(element("a", "", address), { href: `#peer=${address}` });
+const stateOf = ({ state, drained }) => element("span", drained ? "drained" : state, drained ? `${state}, drained` : state);
 const shownPeer = () => location.hash.match(/^#peer=([0-9a-fA-F.:]+)$/)?.[1];
 const when = (time_ms) => new Date(time_ms).toLocaleString("en-GB");
 const askForLines = async (path) =>
@@ -240,7 +241,7 @@ async function refreshPeer() {
     ...session.families_only_it_offers.map((family) => `${family} (only the peer offers it)`),
   ];
   const facts = [
-    ["State", element("span", peer.state, peer.state)], ["Description", peer.description], ["Group", peer.group],
+    ["State", stateOf(peer)], ["Description", peer.description], ["Group", peer.group],
     ["Flaps", number(peer.flaps)], ["Last error", peer.last_error && `${peer.last_error} (${when(peer.last_error_time_ms)})`],
     ["Refused SYN", peer.refused_connection], ["Held down", peer.hold_down?.reason],
     ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
@@ -288,12 +289,21 @@ async function refreshPeers() {
   const headings = ["Address", "AS", "Group", "State", "Up", "Routes", "Messages in", "out", "Churn/min", "Lag", "Owner",
     "Standbys", "Moves", "Flaps", "Note"];
   fill("peers", headings, peers.map(({ session, ...peer }) => [
-    linkTo(peer.address), session?.asn, peer.group, element("span", peer.state, peer.state), duration(session?.uptime_s),
+    linkTo(peer.address), session?.asn, peer.group, stateOf(peer), duration(session?.uptime_s),
     number(session?.routes), number(session?.counters.received.messages), number(session?.counters.sent.messages),
     number(session?.counters.churn_per_minute), session && `${session.lag_s.toFixed(1)} s`, peer.owner, peer.standbys.join(", "),
     session?.moves, number(peer.flaps),
     (peer.state !== "established" && (peer.refused_connection ?? peer.last_error)) || peer.description || "",
   ]));
+}
+
+async function refreshOwnRoutes() {
+  const all = await (await ask("v1/own-routes")).json();
+  byId("originated").hidden = !all.length;
+  byId("own-count").textContent = all.length > LISTED_PEERS ? `the first ${LISTED_PEERS} of ${number(all.length)}` : all.length;
+  const action = (bytes) => (bytes == null ? null : bytes ? `limit to ${bytesPerSecond(bytes)}` : "discard");
+  fill("own-routes", ["Route", "Next hop", "Action", "Communities", "Expires"], all.slice(0, LISTED_PEERS).map(({ prefix, keys }) =>
+    [prefix, keys.next_hop, action(keys.rate_limit), keys.communities.join(" "), keys.expires ? when(keys.expires) : "never"]));
 }
 
 async function refreshCollectors() {
@@ -383,4 +393,5 @@ every(1000, quietly(refreshEvents));
 every(2000, quietly(refreshPeers));
 every(2000, quietly(refreshFacts));
 every(2000, quietly(refreshPeer));
+every(2000, quietly(refreshOwnRoutes));
 every(2000, quietly(refreshCollectors));

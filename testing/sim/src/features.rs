@@ -13,6 +13,9 @@ pub const LONG_SEEDS: u64 = 10_000_000_000;
 /// Only seeds from here on change keys, as that takes one more round and signatures are slow to simulate.
 const KEY_SEEDS: u64 = 9_000_000_000;
 
+/// Only seeds from here on drain peers and originate routes, so that the earlier ones keep their stories.
+const ORDER_SEEDS: u64 = 11_000_000_000;
+
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Feature {
@@ -50,6 +53,8 @@ pub enum Feature {
     Classes,
     /// Peers change their TCP-MD5 keys on live connections, in the middle of a fault.
     Keys,
+    /// Peers are drained and own routes come and go, beside new policies, a stalled client and faults.
+    Orders,
 }
 
 impl Feature {
@@ -58,6 +63,7 @@ impl Feature {
         match self {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             Self::Keys => KEY_SEEDS,
+            Self::Orders => ORDER_SEEDS,
             _ => 0,
         }
     }
@@ -71,7 +77,7 @@ impl Feature {
             Self::Sieves => 8,
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
-            Self::Outages => 60,
+            Self::Outages | Self::Orders => 60,
             Self::Budget | Self::Keys => 15,
             Self::Classes => 25,
         };

@@ -16,7 +16,7 @@ struct Options {
     /// packets, or a list such as `info,stratus_node=debug`.
     #[arg(long, default_value = "info")]
     log: Targets,
-    /// The first seed to run. Those from 9000000000 on may also draw `keys`, and from 10000000000 on `outages`, `bfd`, `budget` and `classes`.
+    /// The first seed to run. Those from 9000000000 on may also draw `keys`, and from 10000000000 on `outages`, `bfd`, `budget` and `classes`, and from 11000000000 on `orders`.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Skip the seeds that do not draw all of these features.

@@ -2,7 +2,7 @@
 //! the configuration.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     time::Duration,
@@ -12,7 +12,7 @@ use bgp::{Family, Prefix};
 
 use crate::{
     backbone::Extras,
-    check::memory::BUDGET_MIB,
+    check::{memory::BUDGET_MIB, own_routes},
     features::{Feature, LONG_SEEDS},
     network::{frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
@@ -176,6 +176,9 @@ pub(crate) struct Revision {
     pub(crate) unused_cost: u32,
     /// A peer that is shut down, and what it is told.
     pub(crate) disabled: Option<(usize, String)>,
+    pub(crate) drained: BTreeSet<usize>,
+    /// The routes that the reflector originates, each with the number of the revision that added it.
+    pub(crate) own_routes: BTreeMap<u8, u32>,
     /// Export policies lack their sieves, as no peer is let in whose routes those would catch.
     pub(crate) omits_sieves: bool,
     /// The location and the number of paths of each peer that no longer has its first.
@@ -233,6 +236,7 @@ pub(crate) struct Plan {
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
     pub(crate) has_classes: bool,
+    pub(crate) has_orders: bool,
     pub(crate) changes_keys: bool,
     /// The router's next hops.
     pub(crate) vips: Vec<Ipv4Addr>,
@@ -290,6 +294,7 @@ impl Plan {
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
             has_classes: has(Feature::Classes),
+            has_orders: has(Feature::Orders),
             changes_keys: has(Feature::Keys),
             vips,
             wake_peers: dice.percent(80),
@@ -448,6 +453,16 @@ impl Plan {
             let peer = self.peers[*peer].end();
             format!(", disabled_peers = ['{peer}'], shutdown_messages.'{peer}' = '{message}'")
         });
+        let drained = Vec::from_iter(
+            revision
+                .drained
+                .iter()
+                .map(|&it| self.peers[it].end().to_string()),
+        );
+        let drained = match drained.is_empty() {
+            true => String::new(),
+            false => format!(", drained_peers = {drained:?}"),
+        };
         let deferral = (self.deferral_time).map_or(String::new(), |it| {
             format!(", deferral_time = {}", it.as_secs())
         });
@@ -461,7 +476,7 @@ impl Plan {
         let peers = Vec::from_iter((0..).zip(&self.peers).map(|(n, &p)| revision.profile(n, p)));
         let mut text = format!(
             "# {number}\n\
-             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{deferral} }}\n\
+             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{drained}{deferral} }}\n\
              policy.in.default = 'accept'\npolicy.in.term = [{import}]\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
              gateways = {gateways}\ndoors = {vips}\nwake_peers = {}\n",
@@ -470,6 +485,11 @@ impl Plan {
         let mut line = |line: String| _ = writeln!(text, "{line}");
         if self.has_budget {
             line(format!("[memory]\nbudget_mib = {BUDGET_MIB}"));
+        }
+        if !revision.own_routes.is_empty() {
+            line("[route]".into());
+            (revision.own_routes.iter())
+                .for_each(|(&it, &edition)| line(own_routes::entry(it, edition)));
         }
         for &key in &revision.chain {
             line(format!(

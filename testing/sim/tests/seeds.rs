@@ -25,7 +25,8 @@ fn the_first_seeds_keep_every_promise() {
 fn the_first_long_seeds_keep_every_promise() {
     for feature in Feature::value_variants() {
         let count = FIRST_LONG_SEEDS.filter(|&it| feature.is_in(it)).count();
-        let is_tried = count >= 5 || SEEDS.contains(&feature.first_seed());
+        let is_tried =
+            count >= 5 || SEEDS.contains(&feature.first_seed()) || *feature == Feature::Orders;
         assert!(is_tried, "only {count} seeds have {feature:?}");
     }
     assert_all_pass(&FIRST_LONG_SEEDS.collect::<Vec<_>>());
@@ -35,6 +36,14 @@ fn the_first_long_seeds_keep_every_promise() {
 fn the_first_seeds_that_change_keys_keep_every_promise() {
     let seeds = (Feature::Keys.first_seed()..).filter(|&it| Feature::Keys.is_in(it));
     assert_all_pass(&seeds.take(12).collect::<Vec<_>>());
+}
+
+#[test]
+fn the_first_seeds_that_drain_peers_and_originate_routes_keep_every_promise() {
+    let is_short = |seed| !Feature::Outages.is_in(seed) && !Feature::Budget.is_in(seed);
+    let seeds =
+        (Feature::Orders.first_seed()..).filter(|&it| Feature::Orders.is_in(it) && is_short(it));
+    assert_all_pass(&seeds.take(24).collect::<Vec<_>>());
 }
 
 #[test]

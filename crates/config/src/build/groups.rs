@@ -10,7 +10,7 @@ use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
-use crate::policy::{Filter, Policies, Vars};
+use crate::policy::{Filter, Policies, Shutdown, Vars};
 use crate::{
     Group, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Verdict, default_route, location,
     memory,
@@ -130,7 +130,8 @@ fn group(
         families,
         passive: written.passive,
         import: policy(written.import.as_ref(), unfiltered)?
-            .behind(Filter::of(written, parts.strictness)?),
+            .behind(Filter::of(written, parts.strictness)?)
+            .before(written.accept_graceful_shutdown.then_some(Shutdown::Tagged)),
         export: policy(written.export.as_ref(), unfiltered)?,
         private_as: PrivateAs::of(written, peer)?,
         default_routes: default_route::of(written, &of_default, parts.router)?,
@@ -165,6 +166,15 @@ fn group(
     });
     parts.groups.push(Arc::clone(&group));
     Ok(group)
+}
+
+/// A plain client's, in all families. No peer is in it, so it is not among the `groups`.
+pub(super) fn of_own_source(parts: &mut Parts) -> Checked<Arc<Group>> {
+    let written = toml::from_str("role = 'client'").expect("a valid group");
+    let mut own = group("", &written, None, parts)?;
+    parts.groups.pop();
+    Arc::make_mut(&mut own).families = Families::from_iter(Family::ALL);
+    Ok(own)
 }
 
 /// Whether a group's settings come out differently for this peer, though it overrides none.

@@ -68,6 +68,7 @@ pub(crate) fn config(
         nodes::require_unused_vips(file, &nodes)?;
     }
     let peers = peers(file, overrides, &mut parts)?;
+    let own_group = groups::of_own_source(&mut parts)?;
     let own_ids = peers.values().filter_map(|it| it.group.import.cluster_id());
     let certificates = file
         .cluster
@@ -94,6 +95,9 @@ pub(crate) fn config(
         timing: timing::timing(&file.cluster)?,
         restart: crate::restart::of_router(&file.router, peers.iter().map(|(_, it)| &*it.group)),
         memory_budget_bytes: memory::budget_bytes(&file.memory)?,
+        routes: crate::originated::routes(&file.route, &router)?,
+        own_group,
+        drained: crate::drain::peers(&router.drained_peers, &peers),
         peers,
         footprint: Footprint::of_text(text).with(file, parts.groups.len(), parts.policies.bytes()),
         router,
@@ -120,6 +124,7 @@ fn router(written: &file::Router) -> Checked<Router> {
         cluster_id: written.cluster_id.unwrap_or(*written.router_id),
         addresses: one_of_each_family(&written.addresses)?,
         disabled_peers: disabled_peers(written)?,
+        drained_peers: written.drained_peers.clone(),
     })
 }
 

@@ -136,6 +136,9 @@ pub(crate) struct File {
     pub(crate) group: BTreeMap<String, Group>,
     #[serde(default)]
     pub(crate) peer: Vec<Peer>,
+    /// The routes that the reflector originates, by prefix or flowspec rule. `stratus route` edits them.
+    #[serde(default)]
+    pub(crate) route: BTreeMap<At<String>, crate::RouteKeys>,
     #[serde(default)]
     pub(crate) key_chain: BTreeMap<At<String>, KeyChain>,
     #[serde(default)]
@@ -163,6 +166,10 @@ pub(crate) struct Router {
     /// Peers that are kept down. `stratus peer disable` and `enable` edit this list.
     #[serde(default)]
     pub(crate) disabled_peers: Vec<IpAddr>,
+    /// Peers whose routes, in both directions, get the community `graceful-shutdown` and a LOCAL_PREF of 0
+    /// (RFC 8326). `stratus peer drain` and `undrain` edit this list.
+    #[serde(default)]
+    pub(crate) drained_peers: BTreeSet<IpAddr>,
     /// What disabled peers are told when their sessions end (RFC 9003), by address.
     #[serde(default)]
     pub(crate) shutdown_messages: BTreeMap<At<String>, String>,
@@ -381,6 +388,9 @@ pub(crate) struct Group {
     pub(crate) allowas_in: Option<At<u8>>,
     /// Send a VPN route back to the client that announced it, if it has the community `accept-own` (RFC 7611).
     pub(crate) accept_own: Option<At<bool>>,
+    /// Give a LOCAL_PREF of 0 to the routes that come with the community `graceful-shutdown` (RFC 8326).
+    #[serde(default)]
+    pub(crate) accept_graceful_shutdown: bool,
     /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
     #[serde(default)]
     pub(crate) vpls_block_in_key: bool,

@@ -18,7 +18,7 @@ const WELL_KNOWN: [(&str, u32); 8] = [
     ("no-export-subconfed", bgp::NO_EXPORT_SUBCONFED),
     ("llgr-stale", bgp::LLGR_STALE),
     ("no-llgr", bgp::NO_LLGR),
-    ("graceful-shutdown", 0xffff_0000),
+    ("graceful-shutdown", super::shutdown::GRACEFUL_SHUTDOWN),
     ("accept-own", bgp::ACCEPT_OWN),
     ("blackhole", 0xffff_029a),
 ];
@@ -206,6 +206,14 @@ impl Pattern {
     pub(crate) fn exact(&self) -> Option<Community> {
         let [first, second, third] = self.ranges.map(Range::single);
         Some(Community(self.kind, [first?, second?, third?]))
+    }
+}
+
+/// The community that `text` names, unless it is a pattern for several.
+pub(crate) fn one_community(text: &str) -> Option<Community> {
+    match &Pattern::parse(text)?[..] {
+        [only] => only.exact(),
+        _ => None,
     }
 }
 

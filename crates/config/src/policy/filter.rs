@@ -11,7 +11,7 @@ use crate::check::{Checked, require};
 use crate::file::{self, At};
 
 /// The checks of one group. The default one lets everything through.
-#[derive(Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Filter {
     pub(super) allowas_in: u8,
     pub(super) cluster_id: Option<Ipv4Addr>,

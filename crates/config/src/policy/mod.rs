@@ -22,6 +22,7 @@ mod path_index;
 mod prefix_set;
 mod search;
 mod sets;
+mod shutdown;
 mod term;
 mod term_index;
 #[cfg(test)]
@@ -40,6 +41,7 @@ use as_path::{Expression, Text};
 pub use as_ranges::has_as_range;
 pub(crate) use as_ranges::most_growth as growth_by_ranges;
 pub(crate) use chains::Policies;
+pub(crate) use community::one_community;
 pub use filter::Filtered;
 pub(crate) use filter::{Age, Filter, Strictness, withheld};
 pub use marks::Mark;
@@ -48,6 +50,7 @@ use misses::{LEAST_MISSES, Streak};
 pub use names::Chain;
 use path_index::PathIndex;
 pub use search::Search;
+pub(crate) use shutdown::Shutdown;
 use term::{Condition, Edit, Scope, Term};
 pub use term::{DEFAULT_LOCAL_PREF, Destination};
 use term_index::{Effort, TermIndex};
@@ -76,6 +79,7 @@ pub struct Policy {
     term_index: Option<Arc<TermIndex>>,
     marks: OnceLock<Option<Vec<Mark>>>,
     default: Verdict,
+    shutdown: Option<Shutdown>,
     constant: Option<Verdict>,
     is_selective: bool,
     validates: bool,
@@ -85,6 +89,7 @@ pub struct Policy {
     /// That of finding a destination's class, at worst.
     class_effort: Effort,
     fingerprint: u64,
+    fingerprint_of_terms: u64,
 }
 
 impl Policy {
@@ -95,8 +100,11 @@ impl Policy {
         });
         let expressions = Vec::from_iter(terms.iter().map(|it| it.expression()));
         let effort = (terms.iter()).fold(Effort::default(), |sum, it| sum + Effort::of(it));
+        let each = Vec::from_iter(terms.iter().map(|it| it.fingerprint));
+        let fingerprint = crate::fingerprint(&(each, default));
         Policy {
             chain,
+            shutdown: None,
             index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(|it| it.is_selective()),
@@ -105,10 +113,8 @@ impl Policy {
             term_index: None,
             effort,
             class_effort: effort,
-            fingerprint: crate::fingerprint(&(
-                Vec::from_iter(terms.iter().map(|it| it.fingerprint)),
-                default,
-            )),
+            fingerprint,
+            fingerprint_of_terms: fingerprint,
             filter: Filter::default(),
             marks: OnceLock::new(),
             terms: terms.into(),
@@ -135,13 +141,20 @@ impl Policy {
             constant: self.constant.filter(|&verdict| verdict == Verdict::Reject),
             fingerprint: crate::fingerprint(&(self.fingerprint, &filter)),
             filter,
+            ..self.copy()
+        })
+    }
+
+    fn copy(&self) -> Policy {
+        Policy {
+            filter: self.filter.clone(),
             chain: self.chain.clone(),
             terms: self.terms.clone(),
             index: self.index.clone(),
             term_index: self.term_index.clone(),
             marks: OnceLock::new(),
             ..*self
-        })
+        }
     }
 
     /// Runs the group's checks of attributes on a route from a peer in `peer_asn`. On import this
@@ -275,6 +288,24 @@ impl Policy {
     #[inline]
     pub fn trace(
         &self,
+        known: (&[bool], &mut Misses),
+        to: Destination,
+        peer: IpAddr,
+        attrs: &mut Attributes,
+        own_asn: u32,
+        matched: impl FnMut(usize),
+    ) -> (Verdict, HasSet) {
+        let is_shut_down = (self.shutdown).is_some_and(|it| it.covers(to.family(), attrs));
+        let result = self.run_terms(known, to, peer, attrs, own_asn, matched);
+        if is_shut_down {
+            Shutdown::apply(attrs);
+        }
+        result
+    }
+
+    #[inline]
+    fn run_terms(
+        &self,
         (mut found, misses): (&[bool], &mut Misses),
         to: Destination,
         peer: IpAddr,
@@ -340,7 +371,10 @@ impl Policy {
     pub fn ways_to_accept(&self, family: Family) -> impl Iterator<Item = Policy> {
         let accept = move |edits: Vec<Edit>| {
             let term = Term::new(None, Default::default(), edits, None);
-            Policy::new(Chain::default(), vec![Arc::new(term)], Verdict::Accept)
+            Policy {
+                shutdown: self.shutdown,
+                ..Policy::new(Chain::default(), vec![Arc::new(term)], Verdict::Accept)
+            }
         };
         let lacks_it =
             move |it: &Scope| matches!(it, Scope::Families(all) if !all.contains(family));
@@ -437,7 +471,7 @@ impl Policy {
 
     /// Whether it may change a route, besides accepting or rejecting it.
     pub fn edits(&self) -> bool {
-        self.terms.iter().any(|term| !term.edits.is_empty())
+        self.shutdown.is_some() || self.terms.iter().any(|term| !term.edits.is_empty())
     }
 
     /// The next hops that its terms set.
@@ -517,5 +551,10 @@ impl Policy {
     /// Equal for policies that are written alike, whatever their names, and on every node.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint
+    }
+
+    /// The same without a group's checks, and without a drain.
+    pub(crate) fn fingerprint_of_terms(&self) -> u64 {
+        self.fingerprint_of_terms
     }
 }

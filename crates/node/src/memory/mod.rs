@@ -322,6 +322,9 @@ impl Memory {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
             census.charges = charges(holders, &self.usages, &joined, view);
         }
+        // The configuration bounds our own routes, and no session would send them again.
+        census.charges.remove(&config::OWN_SOURCE);
+        (census.announced).retain(|&(peer, _)| peer != config::OWN_SOURCE);
         census
     }
 

@@ -17,6 +17,7 @@ mod import_rules;
 mod intake;
 mod isolate;
 mod lanes;
+mod own_source;
 mod path_ids;
 mod paths;
 mod postponed;
@@ -34,7 +35,11 @@ mod tests;
 mod turns;
 mod weights;
 
-use std::{collections::BTreeSet, ops::Deref, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+    sync::Arc,
+};
 
 use bgp::{AttrView, Format, Key, with_format};
 use bytes::Bytes;
@@ -136,9 +141,13 @@ impl Shards {
                 })
         };
         let alike = Vec::from_iter(self.rules.older().iter().filter(is_alike).map(|it| it.id));
+        let mut relabelled = BTreeMap::<_, Vec<_>>::new();
         for shard in ShardId::all() {
             let version = self.version_of(shard).filter(|_| self.is_whole(shard));
             let is_alike = version.is_some_and(|it| alike.contains(&it));
+            if let Some(version) = version.filter(|_| is_alike) {
+                relabelled.entry(version).or_default().push(shard);
+            }
             each_table!(&mut self.tables, table => if let Some(held) = &mut table.shards[shard.index()] {
                 if is_alike {
                     held.relabel(newest);
@@ -150,6 +159,9 @@ impl Shards {
                     held.halt_if_filling();
                 }
             });
+        }
+        for (version, shards) in relabelled {
+            self.originate(Some(&self.rules.get(version).config.clone()), &shards);
         }
         self.forget_old_rules();
     }
@@ -244,6 +256,7 @@ impl Shards {
     pub fn acquire(&mut self, shard: ShardId) {
         self.release(shard);
         each_table!(&mut self.tables, table => table.acquire(shard, self.rules.newest.id, &self.reconsidering.newest));
+        self.originate(None, &[shard]);
     }
 
     /// Has a shard stop deciding. It goes on taking routes, and can be activated again unless it has halted.

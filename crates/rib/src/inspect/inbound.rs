@@ -70,10 +70,10 @@ impl Importer {
     ) -> Poll<Result<Accepted, Refusal>> {
         guard::progress();
         let refuse = |cause| Poll::Ready(Err(Refusal(cause)));
-        let Some(peer) = self.config.peer(source.address) else {
+        let Some(group) = self.config.source_group(source.address) else {
             return refuse(Cause::SessionEnds);
         };
-        if !peer.group.families.contains(key.family()) {
+        if !group.families.contains(key.family()) {
             return refuse(Cause::Family);
         }
         if self.quarantine.holds_route(source.address, attrs) {
@@ -81,7 +81,7 @@ impl Importer {
         }
         // A peer whose role changes comes back in the new one.
         let source = Source {
-            role: peer.group.role,
+            role: group.role,
             ..*source
         };
         let import = Import::of(&source, &self.config).expect("the peer has that role");
@@ -114,6 +114,9 @@ impl Importer {
             }
             (Cause::Family, _) => {
                 return "refused on import, as its peer's group lacks this family".to_owned();
+            }
+            _ if source.address == config::OWN_SOURCE => {
+                return "the reflector no longer originates it".to_owned();
             }
             _ => return format!("the session with {} ends", source.address),
         };

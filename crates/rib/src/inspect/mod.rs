@@ -5,6 +5,7 @@
 //! the decision process between them, under two configurations; `census` counts. So routing keeps no record of what it
 //! has refused, and counts nothing for each route.
 
+mod alternatives;
 mod by_targets;
 mod census;
 mod inbound;
@@ -14,6 +15,7 @@ mod preview;
 mod tests;
 
 pub use self::{
+    alternatives::SoleRoutes,
     census::{ExportCensus, Hits, ImportCensus, Likes},
     inbound::{Accepted, Importer, Refusal},
     outbound::{Outbound, Withheld},

@@ -164,8 +164,9 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let work = async {
         // Only their handlers can tell whether these are dry runs.
         let path = request.uri().path();
+        let drains_peer = path.starts_with("/v1/peers") && path.ends_with("/drain");
         let edits_peers = path.starts_with("/v1/peers") && request.method() != Method::POST;
-        if path != "/v1/config" && !edits_peers {
+        if !["/v1/config", "/v1/own-routes"].contains(&path) && !edits_peers && !drains_peer {
             begin(&in_words(request.method().as_str(), request.uri()));
         }
         let response = next.run(request).await;

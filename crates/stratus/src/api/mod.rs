@@ -38,6 +38,7 @@ pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
 pub(crate) use configuration::resets::listed;
+pub(crate) use configuration::{drain, own_routes};
 pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;

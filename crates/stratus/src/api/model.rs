@@ -157,6 +157,9 @@ pub(crate) struct Peer {
     /// That of its session, or "idle", "held-down", "disabled", "quarantined", "unconfigured", or
     /// "unknown" if its owner is silent, or is still taking it over.
     pub(crate) state: String,
+    /// Its routes, and those that it is sent, are a last resort until `peer undrain`.
+    #[serde(default)]
+    pub(crate) drained: bool,
     pub(crate) group: Option<String>,
     pub(crate) role: Option<config::Role>,
     pub(crate) description: Option<String>,
@@ -173,6 +176,12 @@ pub(crate) struct Peer {
     pub(crate) refused_connection: Option<String>,
     /// Set while it is refused for having passed a limit.
     pub(crate) hold_down: Option<HoldDownInfo>,
+}
+
+impl Peer {
+    pub(crate) fn shown_state(&self) -> String {
+        self.state.clone() + if self.drained { ",drained" } else { "" }
+    }
 }
 
 /// A peer that has been cleared.
@@ -441,6 +450,9 @@ pub(crate) struct Outcome {
     /// The peers that stay down until `peer enable`, although the file or version does not list them.
     #[serde(default)]
     pub(crate) kept_disabled: Vec<IpAddr>,
+    /// The drains and own routes that stay although the file or version lacks them, by the commands that made them.
+    #[serde(default)]
+    pub(crate) kept_orders: Vec<String>,
     /// In an edit of peers: the sessions that end although their addresses are not among those removed. That takes `force`.
     #[serde(default)]
     pub(crate) also_ends: Vec<IpAddr>,

@@ -13,7 +13,7 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use super::configuration::{convergence, peer_edits, show};
+use super::configuration::{convergence, drain, own_routes, peer_edits, show};
 use super::model::*;
 use super::nodes::stop;
 use super::peers::quarantine;
@@ -87,6 +87,16 @@ fn operations() -> Vec<Operation> {
             .query::<Disabling>().gives::<Outcome>(),
         op("post /v1/peers/{address}/enable", "Let a peer up again", convergence::enable)
             .query::<NoWait>().gives::<Outcome>(),
+        op("post /v1/peers/{address}/drain", "Make a peer a last resort, and wait until the clients hold the alternatives", drain::drain)
+            .query::<drain::Draining>().gives::<drain::Drained>(),
+        op("post /v1/peers/{address}/undrain", "End a peer's drain", drain::undrain)
+            .query::<NoWait>().gives::<Outcome>(),
+        op("get /v1/own-routes", "The routes that the reflector originates", own_routes::list)
+            .gives::<Vec<own_routes::OwnRoute>>(),
+        op("put /v1/own-routes", "Originate a route or a flowspec rule, or replace it", own_routes::add)
+            .query::<own_routes::RouteChange>().takes::<config::RouteKeys>().gives::<Outcome>(),
+        op("delete /v1/own-routes", "Stop originating one", own_routes::remove)
+            .query::<own_routes::RouteChange>().gives::<Outcome>(),
         op("get /v1/bmp", "The BMP collectors", super::bmp::list)
             .gives::<Vec<Collector>>(),
         op("get /v1/quarantine", "The peers and routes that have triggered bugs", quarantine::list)

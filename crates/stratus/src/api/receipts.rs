@@ -56,9 +56,9 @@ pub(crate) struct Awaited {
 }
 
 impl Patience {
-    pub(super) fn deadline(&self) -> Result<Instant, Failure> {
+    pub(super) fn duration(&self) -> Result<Duration, Failure> {
         match self.timeout_s.unwrap_or(DEFAULT_WAIT_S) {
-            seconds @ ..=LONGEST_WAIT_S => Ok(Instant::now() + Duration::from_secs(seconds)),
+            seconds @ ..=LONGEST_WAIT_S => Ok(Duration::from_secs(seconds)),
             _ => Err(Failure::invalid(
                 "a wait for the clients lasts an hour at most",
             )),
@@ -71,7 +71,8 @@ pub(super) async fn wait(
     Path(index): Path<u64>,
     Query(patience): Query<Patience>,
 ) -> Reply<Receipt> {
-    Ok(Json(api.receipt(index, patience.deadline()?).await?))
+    let deadline = Instant::now() + patience.duration()?;
+    Ok(Json(api.receipt(index, deadline).await?))
 }
 
 impl Api {

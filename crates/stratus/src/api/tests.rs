@@ -9,6 +9,7 @@ mod disks;
 mod identity;
 mod listings;
 mod loss_guard;
+mod orders;
 mod peer_edits;
 mod room;
 mod showing;

@@ -107,9 +107,12 @@ pub(super) enum Command {
     /// Check, compare and change the configuration
     #[command(subcommand)]
     Config(Configure),
-    /// Add and remove peers, reset a session, or keep a peer down
+    /// Add, remove and drain peers, reset a session, or keep a peer down
     #[command(subcommand)]
     Peer(Peer),
+    /// Originate blackholes and flowspec rules
+    #[command(subcommand)]
+    Route(super::own_routes::Route),
     /// Drain, add and remove nodes
     #[command(subcommand)]
     Node(Node),
@@ -377,6 +380,15 @@ pub(super) enum Peer {
         /// Tell the peer why, in up to 255 bytes
         #[arg(long, short, default_value = "", hide_default_value = true)]
         message: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Make its routes, and those that it is sent, a last resort (RFC 8326). Then wait until the clients hold the alternatives
+    Drain(super::drain::Drain),
+    /// Undo `drain`
+    Undrain {
+        /// The peer's address
+        address: IpAddr,
         #[command(flatten)]
         waiting: Waiting,
     },

@@ -6,10 +6,12 @@ mod change;
 mod client;
 mod create;
 mod doctor;
+mod drain;
 mod dump;
 mod migrate;
 mod nodes;
 mod outside;
+mod own_routes;
 mod peer_edits;
 mod receipts;
 mod seen;
@@ -65,6 +67,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
         }
         Command::Config(what) => wait(configure(api, what)),
         Command::Peer(what) => wait(peer(api, what)),
+        Command::Route(what) => wait(own_routes::route(api, what)),
         Command::Node(what) => wait(nodes::node(api, what)),
         Command::Cluster(Cluster::Stop { force }) => wait(nodes::stop(api, force)),
         Command::Cluster(Cluster::Create {
@@ -294,6 +297,14 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
         } => {
             let disable = call(address, "disable").query(model::Disabling { message, no_wait })?;
             change::show(api, &disable.change().await?, "", !no_wait)
+        }
+        Peer::Drain(asked) => drain::drain(api, asked).await,
+        Peer::Undrain {
+            address,
+            waiting: Waiting { no_wait },
+        } => {
+            let undrain = call(address, "undrain").query(model::NoWait { no_wait })?;
+            change::show(api, &undrain.change().await?, "", !no_wait)
         }
         Peer::Release { address } => {
             let text = |_: &model::Quarantined| format!("Released {address} and its routes.\n");

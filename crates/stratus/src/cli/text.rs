@@ -283,7 +283,7 @@ pub(super) fn peers(all: &Peers) -> String {
             peer.address,
             or_dash(session.and_then(|session| session.asn)),
             or_dash(peer.group.as_ref()),
-            peer.state,
+            peer.shown_state(),
             or_dash(session.and_then(|session| session.uptime_s).map(duration)),
             or_dash(session.map(|session| session.routes)),
             or_dash(session.map(|session| format!("{:.1}s", session.lag_s))),
@@ -320,7 +320,7 @@ pub(super) fn peer(peer: &Peer) -> String {
         row!["Description", or_dash(peer.description.as_ref())],
         row!["Group", or_dash(peer.group.as_ref())],
         row!["Role", or_dash(peer.role)],
-        row!["State", peer.state],
+        row!["State", peer.shown_state()],
         row!["Owner", peer.owner],
         row!["Standbys", or_dash(standbys)],
     ];
@@ -578,6 +578,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     }
     for peer in &outcome.kept_disabled {
         diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
+    }
+    for order in &outcome.kept_orders {
+        diff += &format!("`stratus {order}` stays in force, as only a command undoes it.\n");
     }
     for (peer, range) in &outcome.still_admitted {
         diff += &format!(

@@ -4,7 +4,10 @@
 //! path is acknowledged. A peer may lose a prefix only if, at some time since its route was announced,
 //! no path was sure to be there for it that was also sure to beat all that are hidden from it.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use bgp::{Nlri, Prefix};
 
@@ -27,6 +30,8 @@ struct State {
 
 #[derive(Default)]
 pub(crate) struct Hidden {
+    /// The sources that may be drained, so that their paths lose to any.
+    pub(crate) drained: BTreeSet<usize>,
     /// For each source and path id, in the order in which they were written.
     states: BTreeMap<Prefix, BTreeMap<(usize, u32), Vec<State>>>,
     /// For each source, where a state ends in its stream, and the state's path and number.
@@ -99,15 +104,16 @@ impl Hidden {
             let length = attributes.as_path.asns().count();
             (preference, length, attributes.origin as u8)
         };
+        let worst = |version: Version| match self.drained.contains(&ledger[version].source) {
+            true => (Reverse(0), usize::MAX, 0),
+            false => merit(version, PREFERENCES[0]),
+        };
         let may_be_bare = |at: Time| {
             let holds = move |s: &&State| s.from <= at && s.until.is_none_or(|until| until >= at);
             let worst_if_sure = |states: &Vec<State>| {
                 let sent = |state: &State| state.version.filter(|&version| is_sent(version));
                 let possible: Option<Vec<_>> = states.iter().filter(holds).map(sent).collect();
-                possible?
-                    .into_iter()
-                    .map(|v| merit(v, PREFERENCES[0]))
-                    .max()
+                possible?.into_iter().map(worst).max()
             };
             let Some(sure) = paths.iter().filter_map(worst_if_sure).min() else {
                 return true;

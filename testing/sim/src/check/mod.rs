@@ -21,6 +21,7 @@
 //! | `counters` | each session's counters are those of the wire |
 //! | `ages` | each path is as old as its UPDATE |
 //! | `receipts` | a peer that is said to have a change has it |
+//! | `own_routes` | P2 to P4 for the routes that the reflector originates |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
@@ -37,6 +38,7 @@ pub(crate) mod memory;
 mod minority;
 mod needless;
 mod order;
+pub(crate) mod own_routes;
 mod quiet;
 mod receipts;
 pub(crate) mod sessions;
@@ -115,6 +117,7 @@ pub(crate) struct Checks {
     slots: slots::Slots,
     pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
+    pub(crate) own_routes: own_routes::OwnRoutes,
     pub(crate) receipts: receipts::Receipts,
     pub(crate) tables: tables::Tables,
     /// During outages that end sessions.
@@ -137,6 +140,7 @@ impl Checks {
             slots: slots::Slots::new(plan.peers.iter().map(|peer| peer.end()).collect()),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
+            own_routes: Default::default(),
             receipts: Default::default(),
             tables: Default::default(),
             kept: None,

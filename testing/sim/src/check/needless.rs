@@ -37,7 +37,7 @@ impl Needless {
         Ok(())
     }
 
-    pub(super) fn withdrawal_read(&self, peer: usize, nlri: Nlri, is_held: bool) -> Verdict {
+    pub(crate) fn withdrawal_read(&self, peer: usize, nlri: Nlri, is_held: bool) -> Verdict {
         require!(
             is_held || self.stalled.contains(&peer),
             "P1",

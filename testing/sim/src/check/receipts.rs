@@ -11,7 +11,7 @@ use cluster::Map;
 use node::receipt::Receipt;
 use tracing::debug;
 
-use super::{Verdict, require, tables};
+use super::{Verdict, own_routes, require, tables};
 use crate::{
     ledger::Version,
     plan::Plan,
@@ -98,6 +98,7 @@ impl World {
     /// Call it after every event.
     pub(crate) fn check_receipts(&mut self) -> Verdict {
         let (receipts, now) = (&mut self.checks.receipts, self.now);
+        (self.checks.own_routes).check(&receipts.in_force, &self.plan.revisions)?;
         let Some(map) = receipts.map.as_ref() else {
             return Ok(());
         };
@@ -148,6 +149,6 @@ impl World {
                 numbers[0]
             );
         }
-        Ok(())
+        own_routes::follow(&self.peers[peer], revisions)
     }
 }

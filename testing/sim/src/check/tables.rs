@@ -16,6 +16,8 @@ use crate::{
     reflector::{self, REFLECTOR, neighbour},
 };
 
+const GRACEFUL_SHUTDOWN: u32 = 0xffff_0000;
+
 /// Whether `peer` is sent a path, if that is among the chosen ones.
 pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, peer: usize) -> bool {
     let (from, to) = (&peers[path.source], &peers[peer]);
@@ -29,7 +31,10 @@ pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, pe
 
 /// The LOCAL_PREF that import gives a path.
 fn preference(path: &Announcement, from: &Neighbour, revision: &Revision) -> u32 {
-    reference::local_pref(&path.route, from, revision.external_preference)
+    match revision.drained.contains(&path.source) {
+        true => 0,
+        false => reference::local_pref(&path.route, from, revision.external_preference),
+    }
 }
 
 /// The best paths first, as many as any peer at `location` is sent.
@@ -68,7 +73,12 @@ pub(super) fn exported(
     let (from, to) = (neighbour(&peers[path.source], prefix), &peers[peer]);
     let form = Audience::of(&neighbour(to, prefix)).form();
     let mut route = REFLECTOR.export(&path.route, &from, preference(path, &from, revision), form);
+    let [is_from_drained, is_to_drained] =
+        [path.source, peer].map(|it| revision.drained.contains(&it));
+    (route.communities).extend(is_from_drained.then_some(GRACEFUL_SHUTDOWN));
     (route.communities).extend(revision.mark.into_iter().chain(to.mark));
+    (route.communities).extend((is_to_drained && !is_from_drained).then_some(GRACEFUL_SHUTDOWN));
+    route.local_pref = route.local_pref.map(|it| it * u32::from(!is_to_drained));
     route
 }
 
@@ -104,6 +114,9 @@ impl Tables {
         let profiles: Vec<Profile> = (peers.iter().enumerate())
             .map(|(number, peer)| revision.profile(number, peer.profile))
             .collect();
+        for peer in peers.iter().filter(|it| !unjudged.contains(&it.number)) {
+            super::own_routes::follow(peer, std::iter::once(revision))?;
+        }
         let all = prefixes.iter().enumerate().cycle();
         for (position, &prefix) in all.skip(self.position.get()).take(prefixes.len()) {
             self.position.set(position);

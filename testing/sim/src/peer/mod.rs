@@ -22,7 +22,7 @@ use node::observe::SessionCounters;
 use tracing::{debug, info};
 
 use crate::{
-    check::{Checks, Verdict, Violation, counters::Wire, require},
+    check::{Checks, Verdict, Violation, counters::Wire, own_routes, require},
     ledger::Version,
     network::frame::Packet,
     plan::{Profile, Role, SERVICE, in_family},
@@ -100,6 +100,8 @@ pub(crate) struct Peer {
     pub(crate) routes: BTreeMap<Nlri, Version>,
     /// What the cluster has told it.
     pub(crate) table: BTreeMap<Nlri, Rc<Attributes>>,
+    /// The same for the routes that the cluster originates.
+    pub(crate) own_routes: BTreeMap<Nlri, Attributes>,
     /// The prefixes of earlier sessions that it keeps until End-of-RIB, unless they are sent again.
     pub(crate) kept: BTreeSet<Prefix>,
     /// The large table that it sends, and what it holds of others'.
@@ -122,6 +124,7 @@ impl Peer {
             stalled_until: Time::ZERO,
             routes: BTreeMap::new(),
             table: BTreeMap::new(),
+            own_routes: BTreeMap::new(),
             kept: BTreeSet::new(),
             accepts_while_away: false,
             is_restarting: false,
@@ -301,6 +304,7 @@ impl Peer {
     fn forget(&mut self, at: &mut Surroundings) {
         self.session = None;
         self.table.clear();
+        self.own_routes.clear();
         (self.bulk, self.bulk_held) = Default::default();
         self.connect_at = at.now + at.dice.duration(millis(1)..millis(600));
         at.checks.session_ended(self.number);
@@ -567,6 +571,12 @@ impl Peer {
                 self.bulk_held.remove(&bulk);
                 continue;
             }
+            if own_routes::number_of(nlri.prefix).is_some() {
+                let is_held = self.own_routes.remove(&nlri).is_some();
+                at.checks.needless.withdrawal_read(number, nlri, is_held)?;
+                at.checks.own_routes.read(self, nlri);
+                continue;
+            }
             let held = self.table.remove(&nlri).and_then(|held| Version::of(&held));
             let is_last = paths_to(nlri.prefix, &self.table).next().is_none();
             at.checks.withdrawal_read(number, nlri, held, is_last)?;
@@ -583,6 +593,23 @@ impl Peer {
             }
             let attributes =
                 Attributes::parse(attributes).map_err(|_| bad("bad attributes".into()))?;
+            if routes
+                .iter()
+                .all(|it| own_routes::number_of(it.0.prefix).is_some())
+            {
+                let is_reflected =
+                    attributes.originator_id.is_some() || !attributes.cluster_list.is_empty();
+                require!(!is_reflected, "own routes", "p{number} read {attributes:?}");
+                for (nlri, _) in routes {
+                    if self.own_routes.insert(nlri, attributes.clone()).as_ref()
+                        == Some(&attributes)
+                    {
+                        at.checks.needless.repeat_read(number, nlri)?;
+                    }
+                    at.checks.own_routes.read(self, nlri);
+                }
+                continue;
+            }
             let version = Version::of(&attributes).filter(|&v| at.checks.ledger.contains(v));
             let version = version.ok_or_else(|| bad("a route that nobody announced".into()))?;
             require!(

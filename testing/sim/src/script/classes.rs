@@ -17,6 +17,10 @@ impl Script {
         if (self.world.plan.revisions.iter()).all(|revision| revision.unlisted.is_empty()) {
             return Ok(());
         }
+        self.change_for_certain(|revision| revision.unlisted.clear())
+    }
+
+    pub(super) fn change_for_certain(&mut self, edit: impl FnOnce(&mut Revision)) -> Verdict {
         self.wait_until(is_settled)?;
         // A change that a fault has delayed may come first. Afterwards none can.
         let node = self.victim(None);
@@ -25,7 +29,7 @@ impl Script {
             matches!(outcome, Ok(()) | Err(Refusal::Conflict { .. }))
         })?;
         self.wait_until(is_settled)?;
-        let change = self.revise(node, |revision| revision.unlisted.clear());
+        let change = self.revise(node, edit);
         self.confirm(node, change)
     }
 

@@ -12,6 +12,7 @@ mod keys;
 mod leaks;
 mod levers;
 mod operations;
+mod orders;
 mod outages;
 mod overload;
 mod partial;
@@ -81,6 +82,9 @@ impl Script {
         }
         if self.world.plan.has_classes {
             self.regroup()?;
+        }
+        if self.world.plan.has_orders {
+            self.give_orders()?;
         }
         if self.world.plan.changes_keys {
             self.change_keys()?;

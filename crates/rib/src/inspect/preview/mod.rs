@@ -29,6 +29,7 @@ use crate::{
     Source,
     config_change::{caches, has_other_caches, has_other_routers, may_change_table},
     import::Import,
+    originated,
     roas_and_costs::RoaState,
     secret::SecretHash,
 };
@@ -182,6 +183,11 @@ impl Preview {
         }
     }
 
+    /// The reflector's own routes among `keys`, which belong into the same [batch](Self::batch) as the peers'.
+    pub fn own_routes(&self, keys: &super::Keys) -> Excerpt {
+        originated::excerpt(self.importers.each_ref().map(|it| &*it.config), keys)
+    }
+
     /// The routes up to `last`, of which these excerpts of Adj-RIBs-In must have every path.
     pub fn batch(&self, excerpts: Vec<Excerpt>, last: Option<&Key>) -> Batch {
         let mut offers = Vec::with_capacity(excerpts.iter().map(|it| it.rows.len()).sum());
@@ -207,7 +213,10 @@ impl Preview {
 
     fn sender(&self, source: &Source) -> Sender {
         let configs = self.importers.each_ref().map(|it| &*it.config);
-        let mut groups = configs.map(|it| it.peer(source.address).map(|it| Arc::clone(&it.group)));
+        let mut groups = configs.map(|it| it.source_group(source.address).cloned());
+        for side in [OLD, NEW] {
+            groups[side].take_if(|_| source.session == originated::OF_ONE_SIDE[1 - side]);
+        }
         groups[NEW].take_if(|_| self.leaving.contains(&source.address));
         let [old, new] = [OLD, NEW].map(|side| {
             let import = Import::of(source, configs[side])?;

@@ -114,6 +114,11 @@ impl Bench {
         self.send(Flags::ACK, update);
     }
 
+    /// The peer acknowledges nothing of its own accord.
+    pub(in crate::api) fn acknowledge(&mut self) {
+        self.send(Flags::ACK, Vec::new());
+    }
+
     pub(in crate::api) fn shut_window(&mut self) {
         self.peer.as_mut().unwrap().window = 0;
         self.send(Flags::ACK, Vec::new());

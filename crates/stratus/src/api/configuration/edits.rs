@@ -35,7 +35,7 @@ impl Api {
         self.edit(terms, (comment, by_command()), remove).await
     }
 
-    async fn edit(
+    pub(super) async fn edit(
         &self,
         terms: Terms,
         (comment, authorship): (String, Authorship),

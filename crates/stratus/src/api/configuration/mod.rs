@@ -5,8 +5,10 @@
 //! once, one fails. An edit is then made again (`turns`). `control::revisions` has the rules, and this gathers their inputs.
 
 pub(super) mod convergence;
+pub(crate) mod drain;
 pub(super) mod edits;
 pub(super) mod identity;
+pub(crate) mod own_routes;
 pub(super) mod parsing;
 pub(super) mod peer_edits;
 pub(super) mod preview;
@@ -91,15 +93,13 @@ impl Api {
         if old.config.nodes.len() == 1 && new.nodes.len() > 1 {
             self.require_leave_to_grow().await?;
         }
-        if !matches!(terms, Terms::Rollback { .. }) {
+        if terms.can_wait() {
             self.handle.submit(Change::CheckDisks).await??;
             self.require_room_on_disks(&old.config, new).await?;
         }
         // A rollback must not wait for a node that does not answer.
         let diff = match self.diff(&old.config, new).await {
-            Err(_) if matches!(terms, Terms::Rollback { .. }) => {
-                diff_without_asking(&old.config, new)
-            }
+            Err(_) if !terms.can_wait() => diff_without_asking(&old.config, new),
             diff => diff?,
         };
         (self.prepare_all(new, matches!(terms, Terms::Usual { .. }))).await?;
@@ -124,9 +124,7 @@ impl Api {
         (outcome.revision, outcome.time_s) = (revision, Some(time_s));
         outcome.last_edit = last_edit;
         match self.handle.order(change, forced).await? {
-            Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback { .. }) => {
-                outcome.unsaved = true
-            }
+            Err(Refusal::NotSaved) if !terms.can_wait() => outcome.unsaved = true,
             result => result?,
         }
         outcome.index = self.index_of(outcome.version).await;
@@ -290,6 +288,20 @@ async fn keep_disabled(
     aside(edit).await?
 }
 
+/// `new` with the drains and routes that must stay, and without routes that have expired. Also which have stayed.
+async fn keep_orders(
+    old: &Running,
+    source: &Source,
+    new: Arc<Config>,
+) -> Result<(Arc<Config>, Vec<String>), Failure> {
+    let (held, in_force) = (old.kept_orders(source), old.config.clone());
+    let edit = move || {
+        let edited = new.with_orders_of(&in_force, &held, crate::clock::unix_time())?;
+        Ok(edited.map_or((new, Vec::new()), |(config, kept)| (config.share(), kept)))
+    };
+    aside(edit).await?
+}
+
 /// The changes by others that a file would undo.
 async fn undone_by(
     asked: &Proposal,
@@ -321,6 +333,7 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         overwrites: Vec::new(),
         kept_addresses: Vec::new(),
         kept_disabled: Vec::new(),
+        kept_orders: Vec::new(),
         also_ends: Vec::new(),
         still_admitted: Default::default(),
         undoes: Vec::new(),
@@ -381,7 +394,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
     let (new, kept_disabled) = keep_disabled(&old, &asked.source, new).await?;
+    let (new, kept_orders) = keep_orders(&old, &asked.source, new).await?;
     let with_kept = |mut outcome: Json<Outcome>| {
+        outcome.kept_orders = kept_orders;
         (outcome.kept_addresses, outcome.kept_disabled) = (kept_addresses, kept_disabled);
         outcome
     };
@@ -470,6 +485,7 @@ pub(super) async fn confirm(
         .await
 }
 
+/// Undoes an unconfirmed change, and removes expired routes.
 /// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the
 /// others try too, and the log takes only the first. A cluster that has just formed serves no peer before that.
 pub(super) async fn roll_back_when_due(api: Api) {
@@ -477,14 +493,28 @@ pub(super) async fn roll_back_when_due(api: Api) {
     let attempt = async |view: View| {
         let running = api.running(&view.map)?;
         let (leader, serving) = (view.status.leader, || view.map.in_service());
+        let is_my_turn = || lock(&timer).is_my_turn(running.version, leader, serving(), now());
         if view.time_left(&running) != Some(Duration::ZERO) {
+            // A change on trial must stay the last, and a silent cluster copies the other's.
+            if running
+                .config
+                .expired_routes(crate::clock::unix_time())
+                .next()
+                .is_some()
+                && !running.awaits_confirmation()
+                && view.map.cluster_mode.speaks()
+                && is_my_turn()
+                && let Err(error) = api.expire_routes(&running).await
+            {
+                warn!(%error, "cannot remove expired routes yet");
+            }
             let clearance = Clearance::of(&view.map);
             if serving().next().is_none() {
                 (api.handle
                     .on_member(move |it, _| it.set_clearance(clearance)))
                 .await?;
             }
-        } else if lock(&timer).is_my_turn(running.version, leader, serving(), now()) {
+        } else if is_my_turn() {
             _ = api.undo(&running).await?;
         }
         Ok::<_, Failure>(serving().next().map_or(STATUS_POLL, |_| RETRY_AFTER))

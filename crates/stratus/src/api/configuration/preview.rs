@@ -20,6 +20,7 @@ use super::parsing::aside;
 use crate::api::model::{Effect, Effects, Example, PeerEffect};
 use crate::api::questions::Question;
 use crate::api::routes::tables::{TAKEOVER_TIME, Table, Whose, in_slices};
+use crate::api::routes::walk::Walk;
 use crate::api::{Api, Failure, peers};
 
 /// A change is refused if the table or some peer would lose more of its prefixes, unless that is allowed.
@@ -34,17 +35,18 @@ pub(crate) const LONGEST_PREVIEW: Duration = Duration::from_secs(300);
 const EXAMPLES: usize = 9;
 
 /// How much of the table a preview must cover.
-#[derive(Clone, Copy)]
 pub(crate) enum Extent {
+    /// No other route can change.
+    Route(bgp::Key),
     Sample,
     Whole,
 }
 
 impl Extent {
     /// How long a preview may run that has tried so many shards. One that is too slow to finish so ends early.
-    fn time(self, tried_shards: usize) -> Duration {
+    fn time(&self, tried_shards: usize) -> Duration {
         match self {
-            Extent::Sample => SAMPLE_TIME,
+            Extent::Route(_) | Extent::Sample => SAMPLE_TIME,
             Extent::Whole => {
                 SAMPLE_TIME + (LONGEST_PREVIEW - SAMPLE_TIME) * tried_shards as u32 / SHARDS as u32
             }
@@ -128,8 +130,13 @@ impl Api {
         };
         let (mut preview, mut tried) = (aside(begin).await?, 0);
         let (began, mut gives_way) = (Instant::now(), false);
-        let mut pieces = self.pieces(Table::Received(Whose::All), &map);
-        while let Some((piece, shards)) = pieces.recv().await.transpose()? {
+        let walk = match &extent {
+            Extent::Route(key) => Walk::of_one(key.clone()),
+            Extent::Sample | Extent::Whole => Walk::new(),
+        };
+        let mut pieces = self.pieces_of(walk, Table::Received(Whose::All), &map);
+        while let Some((mut piece, shards)) = pieces.recv().await.transpose()? {
+            (piece.excerpts).extend(piece.keys.map(|keys| preview.own_routes(&keys)));
             let batch = preview.batch(piece.excerpts, piece.last.as_ref());
             let (deadline, mut is_over) = (began + extent.time(tried), false);
             (preview, _) = in_slices((preview, batch), |(preview, batch), pause| {

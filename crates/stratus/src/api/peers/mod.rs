@@ -84,7 +84,13 @@ fn fits(peer: &Peer, search: &str) -> bool {
     let asn = asn.map(|asn| format!("as{asn}"));
     let optional = [&asn, &peer.group, &peer.description].map(|text| text.as_deref());
     let optional = optional.map(Option::unwrap_or_default).join(" ");
-    let text = format!("{} {} {} {optional}", peer.address, peer.state, peer.owner).to_lowercase();
+    let text = format!(
+        "{} {} {} {optional}",
+        peer.address,
+        peer.shown_state(),
+        peer.owner
+    )
+    .to_lowercase();
     search.split_whitespace().all(|word| text.contains(word))
 }
 
@@ -172,6 +178,7 @@ pub(super) fn describe(
     Ok(Peer {
         address,
         state,
+        drained: config.router.drained_peers.contains(&address),
         group: configured.map(|peer| peer.group.name.clone()),
         role: configured.map(|peer| peer.group.role),
         description: configured.and_then(|peer| peer.description.clone()),

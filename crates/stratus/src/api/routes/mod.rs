@@ -8,7 +8,7 @@ pub(super) mod lookup;
 pub(super) mod mrt;
 pub(crate) mod rpki_igp;
 pub(super) mod tables;
-mod walk;
+pub(super) mod walk;
 pub(super) mod why;
 
 use std::net::Ipv4Addr;

@@ -4,7 +4,7 @@
 //! the first of its prefix. It has the unicast families only.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 
 use axum::extract::State;
 use axum::response::Response;
@@ -40,7 +40,7 @@ pub(crate) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
         indexes: BTreeMap::new(),
         sequence: 0,
     };
-    let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
+    let index = writer.peer_index(&api.running(&map)?.config, &peers);
     let pages = api.pages(dated_paths);
     let records = pages.map(move |paths| {
         let paths = paths?;
@@ -68,13 +68,15 @@ impl Writer {
         out.put(body);
     }
 
-    fn peer_index(&mut self, router_id: Ipv4Addr, peers: &[PeerInfo]) -> Bytes {
+    fn peer_index(&mut self, config: &config::Config, peers: &[PeerInfo]) -> Bytes {
         const FOUR_BYTE_AS: u8 = 2;
         let known = peers.iter().filter_map(|peer| {
             let session = peer.session.as_ref()?;
             Some((peer.address, session.router_id?, session.asn?))
         });
-        let all: Vec<_> = known.take(0xffff).collect();
+        let config::Router { router_id, asn, .. } = config.router;
+        let own = (!config.routes.is_empty()).then_some((config::OWN_SOURCE, router_id, asn));
+        let all: Vec<_> = own.into_iter().chain(known).take(0xffff).collect();
         let mut body = router_id.octets().to_vec();
         // The view has no name.
         body.put_u16(0);

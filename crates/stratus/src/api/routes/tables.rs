@@ -66,6 +66,8 @@ pub(crate) struct Piece {
     pub(crate) excerpts: Vec<Excerpt>,
     /// None if they go to the end of their shards.
     pub(crate) last: Option<Key>,
+    /// What was asked for, if it is part of a walk.
+    pub(crate) keys: Option<Keys>,
 }
 
 impl Piece {
@@ -75,6 +77,7 @@ impl Piece {
             None => Ok(Piece {
                 last: excerpts.iter().filter_map(|it| it.cut_at.clone()).min(),
                 excerpts,
+                keys: None,
             }),
         }
     }
@@ -150,9 +153,9 @@ impl Api {
         whose: Whose,
         window: Window,
     ) -> Result<Piece, Failure> {
-        let Piece { excerpts, last } = self.as_received(whose, window).await?;
-        let excerpts = Vec::from_iter(excerpts.into_iter().map(Excerpt::with_stale_marks));
-        Ok(Piece { excerpts, last })
+        let piece = self.as_received(whose, window).await?;
+        let excerpts = Vec::from_iter(piece.excerpts.into_iter().map(Excerpt::with_stale_marks));
+        Ok(Piece { excerpts, ..piece })
     }
 
     /// The same as the peers sent them. Each session is accounted for once, by its owner.
@@ -234,6 +237,16 @@ impl Api {
         table: Table,
         map: &Map,
     ) -> mpsc::Receiver<Result<(Piece, usize), Failure>> {
+        self.pieces_of(Walk::new(), table, map)
+    }
+
+    /// The same for a part of it.
+    pub(crate) fn pieces_of(
+        &self,
+        mut walk: Walk,
+        table: Table,
+        map: &Map,
+    ) -> mpsc::Receiver<Result<(Piece, usize), Failure>> {
         let ((sender, pieces), api) = (mpsc::channel(1), self.clone());
         let nodes = match table {
             Table::Received(Whose::All) => map.in_service().count(),
@@ -247,18 +260,18 @@ impl Api {
             let api = &api;
             let read = |keys: Keys| async move {
                 let window = window(keys.clone(), nodes);
-                let piece = match table {
+                let mut piece = match table {
                     Table::LocRib => api.decisions(window).await?,
                     Table::Received(whose) => api.before_import(whose, window).await?,
                 };
                 let next = following(&keys, piece.routes(), piece.last.clone());
+                piece.keys = Some(keys);
                 let first_left = next.as_ref().and_then(|it| it.shards().next());
                 Ok((
                     (piece, first_left.map_or(SHARDS, rib::ShardId::index)),
                     next,
                 ))
             };
-            let mut walk = Walk::new();
             while !walk.is_over() && sender.reserve().await.is_ok() {
                 let pieces = match walk.step(at_once, read).await {
                     Ok(pieces) => pieces,

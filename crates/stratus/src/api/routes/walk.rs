@@ -31,14 +31,21 @@ pub(crate) fn following(keys: &Keys, routes: usize, last: Option<Key>) -> Option
 }
 
 /// What is left of a table.
-pub(super) struct Walk {
+pub(crate) struct Walk {
     left: Option<Keys>,
     /// Doubles while whole shards fit their reads.
     at_once: usize,
 }
 
 impl Walk {
-    pub(super) fn new() -> Walk {
+    pub(crate) fn of_one(key: Key) -> Walk {
+        Walk {
+            left: Some(Keys::One(key)),
+            at_once: 1,
+        }
+    }
+
+    pub(crate) fn new() -> Walk {
         Walk {
             left: Some(Keys::After(0..1, None)),
             at_once: 1,

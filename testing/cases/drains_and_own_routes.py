@@ -1,0 +1,215 @@
+#!/usr/bin/env python3
+"""Receipts, `peer drain` and `route add` with real BIRD and FRR, through deaths, a hand-over and a restart of all nodes. Its number names no bug.
+
+FRR is a PE with a backup path, which it hides while another PE's is better. That PE is drained, and BIRD, a client, must never
+lack the route. BIRD must also see each originated route announced once and withdrawn once.
+
+TIMES=PREFIXES: it only prints how long each command takes on a table of that size, with two sources and ten clients.
+"""
+
+import json
+import os
+import pathlib
+import re
+import socket
+import statistics
+import struct
+import subprocess
+import time
+
+from common import SERVICE, attribute, background
+from reports import needs, until
+from speakers import V4, route, say
+from upgrade import pair_of
+from wiring import main
+
+for name in "STRATUS_NO_WAIT", "STRATUS_ALLOW_LOSS":
+    os.environ.pop(name, None)
+FRR, BIRD, PE, SLOW, OUTSIDE = (f"198.19.0.{n}" for n in (1, 2, 3, 4, 5))
+SHARED, SOLE, HOLE, RULE = "12.0.0.0/24", "13.0.0.0/24", "203.0.113.7/32", "dst=203.0.113.7/32,proto=17,sport=123"
+BLACKHOLE = "--next-hop", "192.0.2.1", "--community", "blackhole"
+FRR_TEXT = f"""route-map backup permit 10
+ set local-preference 50
+ set weight 0
+router bgp 65000
+ bgp router-id {FRR}
+ no bgp network import-check
+ neighbor {SERVICE} remote-as 65000
+ neighbor {SERVICE} update-source {FRR}
+ neighbor {SERVICE} timers 3 9
+ neighbor {SERVICE} timers connect 1
+ address-family ipv4 unicast
+  network {SHARED} route-map backup
+ address-family ipv4 flowspec
+  neighbor {SERVICE} activate
+"""
+BIRD_TEXT = f"""log "LOG" all; router id {BIRD}; flow4 table rules;
+protocol bgp stratus {{ local {BIRD} port 1179 as 65000; neighbor {SERVICE} as 65000; connect delay time 1; connect retry time 1;
+  error wait time 1, 1; debug {{ routes }}; ipv4 {{ import all; export none; }}; flow4 {{ table rules; import all; export none; }}; }}
+"""
+GROUP = 'families = ["ipv4", "ipv6", "ipv4-flowspec"]\naccept_graceful_shutdown = true'
+
+
+class Network:
+    def __init__(self, net):
+        self.net, self.pair, self.found = net, pair_of(net, clients=GROUP, deferral_time=1), []
+        self.pair.start()
+
+    def start_routers(self):
+        net, files = self.net, self.net.files
+        self.pe = net.peer(PE, [V4])
+        self.pe.send(self.pe.announcement([route(V4, it) for it in (SHARED, SOLE)]))
+        net.spawn("p", "frr", *f"/usr/lib/frr/bgpd --no_zebra --skip_runas --vty_port=0 -p 0 --pid_file {files}/frr.pid".split(),
+                  "--vty_socket", files, "--config_file", net.write("frr.conf", FRR_TEXT))
+        net.spawn("p", "bird", "bird", "-f", "-c", net.write("bird.conf", BIRD_TEXT.replace("LOG", f"{files}/bird.txt")), "-s", f"{files}/bird.ctl")
+        assert until(lambda: SOLE in self.frr("show bgp ipv4") and SOLE in self.bird("show route"), 30)
+        assert until(lambda: FRR not in self.do("explain", SHARED), 10)
+
+    def frr(self, line):
+        words = ["vtysh", "--vty_socket", self.net.files, "-c", line]
+        return subprocess.run(words, capture_output=True, text=True, timeout=10, check=False).stdout
+
+    def bird(self, line):
+        words = ["birdc", "-s", f"{self.net.files}/bird.ctl", line]
+        return subprocess.run(words, capture_output=True, text=True, timeout=10, check=False).stdout
+
+    def logged(self, text):
+        """What BIRD has done with the routes that have this text."""
+        lines = pathlib.Path(self.net.files, "bird.txt").read_text().splitlines()
+        return [found[1] for it in lines if text in it and (found := re.search(r"> (added|replaced|removed|ignored)", it))]
+
+    def attempt(self, *words):
+        side = self.pair.old
+        return side.do(*words, node=side.living()[0], seconds=120)
+
+    def do(self, *words):
+        status, text = self.attempt(*words)
+        assert status == 0, f"{words}: {text}"
+        return text
+
+    def ask(self, *words):
+        return json.loads(self.do("--json", *words))
+
+    def claim(self, holds, complaint):
+        self.found += [complaint] * (not holds)
+
+    def leader(self):
+        return int(self.pair.old.state()["leader"][1:])
+
+    def revive(self, node):
+        self.pair.old.start(node)
+        self.pair.old.settle()
+
+    def originate(self):
+        say(self.do("route", "add", HOLE, *BLACKHOLE, "--dry-run"))
+        index = self.ask("route", "add", HOLE, *BLACKHOLE, "--for", "8s", "--no-wait")["index"]
+        began = time.monotonic()
+        self.pair.old.kill(leader := self.leader())
+        say(self.do("wait", "--index", str(index)), self.do("route", "add", RULE, "--discard"), self.do("route", "list"))
+        say(self.do("why", HOLE, BIRD), self.do("show", "route"), self.do("dump", "mrt", f"{self.net.files}/table.mrt"))
+        self.claim("(65535,666)" in self.bird(f"show route all {HOLE}"), "BIRD lacks the blackhole")
+        self.claim("blackhole" in self.frr(f"show bgp ipv4 {HOLE}"), "FRR lacks the blackhole")
+        self.claim(until(lambda: "rate 0" in self.frr("show bgp ipv4 flowspec detail"), 5), "FRR lacks the rule")
+        self.claim(until(lambda: "removed" in self.logged(HOLE), 20) and time.monotonic() - began > 7, "the blackhole did not expire in time")
+        self.revive(leader)
+
+    def name_a_laggard(self):
+        slow = self.net.peer(SLOW, [V4], hold=0, buffer=4096)
+        assert until(lambda: slow.table, 10)
+        slow.reads = False
+        keys = [route(V4, f"10.{n >> 8}.{n & 255}.0/24") for n in range(2000)]
+        self.pe.send(b"".join(self.pe.announcement([it], attribute(0xC0, 8, struct.pack("!I", n) * 20)) for n, it in enumerate(keys)))
+        time.sleep(1)
+        index = str(self.ask("route", "add", "203.0.113.9", *BLACKHOLE)["index"])
+        status, text = self.attempt("wait", "--index", index, "--timeout", "2s")
+        say(text)
+        self.claim(status == 1 and SLOW in text and BIRD not in text, "the stalled client was not the one named")
+        slow.reads = True
+        self.do("wait", "--index", index)
+        self.claim(until(lambda: route(V4, "203.0.113.9/32") in slow.table, 2), "the slow client lacks the route")
+        self.pe.send(self.pe.withdrawal(keys[:1000]) + self.pe.withdrawal(keys[1000:]))
+        self.do("route", "remove", "203.0.113.9")
+
+    def drain(self):
+        say(self.do("peer", "drain", PE, "--dry-run"))
+        victim = self.pair.old.living()[-1]
+        killer = background(lambda: time.sleep(0.15) or self.pair.old.kill(victim))
+        status, text = self.attempt("peer", "drain", PE)
+        killer.join()
+        say(status, text)
+        drained = self.ask("peer", "drain", PE)
+        self.claim(drained["without_alternative"]["prefixes"] == [SOLE], f"the list is {drained['without_alternative']}")
+        self.claim(f"next_hop: {FRR}" in self.bird(f"show route all {SHARED}"), "BIRD lacks the alternative")
+        self.claim("(65535,0)" in (sole := self.bird(f"show route all {SOLE}")) and "local_pref: 0" in sole, "BIRD's route is not tagged")
+        self.claim(all(b"\xff\xff\0\0" in it[0][8] for it in self.pe.table.values()) and self.pe.table, "the PE's routes are not tagged")
+        self.revive(victim)
+
+    def outlast(self):
+        say(self.do("config", "apply", "--force", self.pair.old.file), self.do("show", "summary"))
+        self.found += self.pair.hand_over()
+        self.claim(self.ask("show", "peer", PE)["drained"] and RULE in self.do("route", "list"), "the hand-over lost an order")
+        self.do("wait", "--index", str(self.ask("peer", "undrain", PE)["index"]))
+        self.claim(until(lambda: f"next_hop: {PE}" in self.bird(f"show route all {SHARED}"), 5), "the PE's route is not back")
+        self.pe.send(self.pe.announcement([route(V4, SHARED)], attribute(0xC0, 8, b"\xff\xff\0\0")))
+        self.claim(until(lambda: f"next_hop: {FRR}" in self.bird(f"show route all {SHARED}"), 5), "the community was not heeded")
+        say(logged := {it: self.logged(it) for it in (HOLE + " unicast", "flow4 {", SHARED, SOLE)})
+        self.claim("removed" not in logged[SHARED] + logged[SOLE], "BIRD lacked a route")
+        self.claim(logged["flow4 {"] == ["added"], "BIRD saw the rule change")
+        self.claim([it for it in self.logged(HOLE)].count("removed") == 1 and len(self.logged(HOLE)) == 3, "BIRD saw the blackhole change")
+        self.claim(not self.pe.ended, "the PE lost its session")
+        self.do("peer", "drain", FRR, "--no-wait")
+        self.pair.old.kill()
+        self.pair.old.start()
+        self.claim(until(lambda: self.logged("flow4 {").count("added") == 2, 40), "the rule did not outlast the restart")
+
+
+def check(net):
+    network = Network(net)
+    for step in network.start_routers, network.originate, network.name_a_laggard, network.drain, network.outlast:
+        step()
+    return network.found
+
+
+def times(net):
+    network, count = Network(net), int(os.environ["TIMES"])
+    keys = [route(V4, socket.inet_ntoa(struct.pack("!I", (16 << 24) + (n << 8))) + "/24") for n in range(count)]
+    for number, address in enumerate((PE, OUTSIDE)):
+        source = net.peer(address, [V4], hold=0)
+        background(drop, source)
+        for at in range(0, count, 10):
+            source.send(source.announcement(keys[at : at + 10], attribute(0xC0, 8, struct.pack("!I", at)), length=number))
+    for number in range(10):
+        background(drop, net.peer(f"198.19.0.{10 + number}", [V4], hold=0))
+    assert until(lambda: network.ask("show", "cluster")["paths"] == 2 * count, 200)
+    network.do("wait", "--index", str(network.ask("route", "remove", HOLE)["index"]))
+    taken = {}
+    for _ in range(3):
+        for name, words in {
+            "route add --dry-run": ("route", "add", HOLE, *BLACKHOLE, "--dry-run"),
+            "route add": ("route", "add", HOLE, *BLACKHOLE),
+            "route remove": ("route", "remove", HOLE),
+            "peer drain": ("peer", "drain", PE),
+            "peer undrain": ("peer", "undrain", PE),
+            "peer drain --allow-loss": ("peer", "drain", PE, "--allow-loss"),
+            "peer undrain again": ("peer", "undrain", PE),
+        }.items():
+            began = time.monotonic()
+            index = network.ask(*words)["index"]
+            taken.setdefault(name, []).append((middle := time.monotonic()) - began)
+            if index:
+                network.do("wait", "--index", str(index))
+                taken.setdefault(f"  wait after {name}", []).append(time.monotonic() - middle)
+    for name, each in taken.items():
+        say(f"{name}: median {1000 * statistics.median(each):.0f} ms, longest {1000 * max(each):.0f} ms")
+    return []
+
+
+def drop(peer):
+    """Reads faster than a parser in Python can."""
+    peer.reads = False
+    while peer.socket.recv(1 << 20):
+        pass
+
+
+needs("/usr/lib/frr/bgpd", "vtysh", "bird")
+main(times if os.environ.get("TIMES") else check, 600)
