@@ -4,6 +4,7 @@
 FRR is a PE with a backup path, which it hides while another PE's is better. That PE is drained, and BIRD, a client, must never
 lack the route. BIRD must also see each originated route announced once and withdrawn once.
 
+With STRATUS_SECOND_BIN, the last release must refuse the sessions while an order is in force, and take them afterwards.
 TIMES=PREFIXES: it only prints how long each command takes on a table of that size, with two sources and ten clients.
 """
 
@@ -11,6 +12,7 @@ import json
 import os
 import pathlib
 import re
+import shutil
 import socket
 import statistics
 import struct
@@ -19,14 +21,15 @@ import time
 
 from common import SERVICE, attribute, background
 from reports import needs, until
-from speakers import V4, route, say
-from upgrade import pair_of
+from speakers import V4, VPN, route, say
+from upgrade import begin_with, pair_of
 from wiring import main
 
 for name in "STRATUS_NO_WAIT", "STRATUS_ALLOW_LOSS":
     os.environ.pop(name, None)
+OLD = os.environ.get("STRATUS_SECOND_BIN")
 FRR, BIRD, PE, SLOW, OUTSIDE = (f"198.19.0.{n}" for n in (1, 2, 3, 4, 5))
-SHARED, SOLE, HOLE, RULE = "12.0.0.0/24", "13.0.0.0/24", "203.0.113.7/32", "dst=203.0.113.7/32,proto=17,sport=123"
+SHARED, SOLE, HOLE, RULE = "12.0.0.0/24", "13.0.0.0/24", "203.0.113.7/32", "ipv4-flowspec:dst=203.0.113.7/32,proto=17,sport=123"
 BLACKHOLE = "--next-hop", "192.0.2.1", "--community", "blackhole"
 FRR_TEXT = f"""route-map backup permit 10
  set local-preference 50
@@ -47,12 +50,12 @@ BIRD_TEXT = f"""log "LOG" all; router id {BIRD}; flow4 table rules;
 protocol bgp stratus {{ local {BIRD} port 1179 as 65000; neighbor {SERVICE} as 65000; connect delay time 1; connect retry time 1;
   error wait time 1, 1; debug {{ routes }}; ipv4 {{ import all; export none; }}; flow4 {{ table rules; import all; export none; }}; }}
 """
-GROUP = 'families = ["ipv4", "ipv6", "ipv4-flowspec"]\naccept_graceful_shutdown = true'
+GROUP = 'families = ["ipv4", "ipv6", "vpnv4", "ipv4-flowspec"]\naccept_graceful_shutdown = true'
 
 
 class Network:
-    def __init__(self, net):
-        self.net, self.pair, self.found = net, pair_of(net, clients=GROUP, deferral_time=1), []
+    def __init__(self, net, group=GROUP):
+        self.net, self.pair, self.found = net, pair_of(net, clients=group, deferral_time=1), []
         self.pair.start()
 
     def start_routers(self):
@@ -130,6 +133,29 @@ class Network:
         self.pe.send(self.pe.withdrawal(keys[:1000]) + self.pe.withdrawal(keys[1000:]))
         self.do("route", "remove", "203.0.113.9")
 
+    def drain_vpns(self):
+        """Another RD's route stands in only if it has the targets. One that no peer may be sent stops the drain."""
+        first, second, client = (self.net.peer(f"198.19.0.{n}", [VPN], hold=0) for n in (6, 7, 8))
+
+        def announce(peer, rd, prefix, target, more=b""):
+            key = VPN, bytes([64 + 24]) + struct.pack("!HHI", 0, 65000, rd) + bytes([10, prefix, 0])
+            peer.send(peer.announcement([key], more + attribute(0xC0, 16, struct.pack("!HHI", 2, 65000, target))))
+
+        for prefix in 1, 2, 3:
+            announce(first, 1, prefix, 100)
+        announce(second, 2, 1, 100)
+        announce(second, 2, 2, 200)
+        announce(second, 1, 3, 100, attribute(0xC0, 8, b"\xff\xff\xff\x02"))
+        assert until(lambda: len(client.table) == 5, 10)
+        status, text = self.attempt("peer", "drain", first.address)
+        self.claim(status == 1 and f"{client.address} would lose 1 " in text, f"the loss was not refused: {text}")
+        sole = self.ask("peer", "drain", first.address, "--allow-loss")["without_alternative"]["prefixes"]
+        self.claim(sole == ["65000:1:10.2.0.0/24"], f"the VPN routes without an alternative are {sole}")
+        sole = self.ask("peer", "drain", second.address, "--allow-loss")["without_alternative"]["prefixes"]
+        self.claim(len(sole) == 3, f"beside another drained peer, they are {sole}")
+        for peer in first, second:
+            self.do("peer", "undrain", peer.address)
+
     def drain(self):
         say(self.do("peer", "drain", PE, "--dry-run"))
         victim = self.pair.old.living()[-1]
@@ -152,20 +178,36 @@ class Network:
         self.claim(until(lambda: f"next_hop: {PE}" in self.bird(f"show route all {SHARED}"), 5), "the PE's route is not back")
         self.pe.send(self.pe.announcement([route(V4, SHARED)], attribute(0xC0, 8, b"\xff\xff\0\0")))
         self.claim(until(lambda: f"next_hop: {FRR}" in self.bird(f"show route all {SHARED}"), 5), "the community was not heeded")
-        say(logged := {it: self.logged(it) for it in (HOLE + " unicast", "flow4 {", SHARED, SOLE)})
+        say(logged := {it: self.logged(it) for it in (HOLE + " ", "flow4 {", SHARED, SOLE)})
         self.claim("removed" not in logged[SHARED] + logged[SOLE], "BIRD lacked a route")
         self.claim(logged["flow4 {"] == ["added"], "BIRD saw the rule change")
-        self.claim([it for it in self.logged(HOLE)].count("removed") == 1 and len(self.logged(HOLE)) == 3, "BIRD saw the blackhole change")
+        self.claim(logged[HOLE + " "] == ["added", "removed"], "BIRD saw the blackhole change")
         self.claim(not self.pe.ended, "the PE lost its session")
         self.do("peer", "drain", FRR, "--no-wait")
+        self.do("route", "add", "2001:db8:bad::/48", "--next-hop", "100::1", *BLACKHOLE[2:], "--community", "65000:1:2", "--local-pref", "200", "--for", "1h")
         self.pair.old.kill()
+        if file := os.environ.get("SAVE_DISK"):
+            shutil.copy(f"{self.pair.old.folder(0)}/state", file)
         self.pair.old.start()
         self.claim(until(lambda: self.logged("flow4 {").count("added") == 2, 40), "the rule did not outlast the restart")
 
 
+def hand_back(net):
+    begin_with(os.path.abspath(OLD))
+    network = Network(net, "")
+    peer = net.peer(PE, [V4])
+    found = network.pair.hand_over()
+    network.do("peer", "drain", PE)
+    network.do("route", "add", HOLE, *BLACKHOLE)
+    network.claim(network.pair.hand_over(), "the last release took what it cannot read")
+    network.do("peer", "undrain", PE)
+    network.do("route", "remove", HOLE)
+    return found + network.found + network.pair.hand_over() + ["the session ended"] * bool(peer.ended)
+
+
 def check(net):
     network = Network(net)
-    for step in network.start_routers, network.originate, network.name_a_laggard, network.drain, network.outlast:
+    for step in network.start_routers, network.originate, network.name_a_laggard, network.drain_vpns, network.drain, network.outlast:
         step()
     return network.found
 
@@ -212,4 +254,4 @@ def drop(peer):
 
 
 needs("/usr/lib/frr/bgpd", "vtysh", "bird")
-main(times if os.environ.get("TIMES") else check, 600)
+main(times if os.environ.get("TIMES") else hand_back if OLD else check, 600)

@@ -63,8 +63,7 @@ pub fn route_key(text: &str) -> Result<Key, Error> {
 }
 
 fn key(text: &str) -> Result<Key, Problem> {
-    let remedy =
-        "write a prefix such as 192.0.2.7/32, or a flowspec rule such as dst=192.0.2.7/32,proto=17";
+    let remedy = "write a prefix such as 192.0.2.7/32, or a flowspec rule such as ipv4-flowspec:dst=192.0.2.7/32,proto=17";
     let host = (text.parse().ok()).map(|address: IpAddr| bgp::Prefix::from(address).into());
     let key: Key = (host.or(text.parse().ok())).ok_or((format!("`{text}` is no route"), remedy))?;
     let family = key.family();

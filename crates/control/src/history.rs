@@ -463,6 +463,30 @@ mod tests {
         }
     }
 
+    /// `SAVE_DISK=FILE drains_and_own_routes.py` has stored it.
+    #[test]
+    fn a_real_disk_keeps_its_drains_and_own_routes() {
+        let bytes = include_bytes!("../../cluster/tests/disks/format-4-orders.state");
+        let file = cluster::DiskFile::decode(bytes).unwrap();
+        let config = Config::parse(&file.settings().text).unwrap();
+        let held = History::decode(&file.settings().history).held_orders;
+        assert_eq!(held, config.orders(&config).map(|it| it.0).collect());
+        assert_eq!(
+            Vec::from_iter(held).join("; "),
+            "peer drain 198.19.0.1; route add 2001:db8:bad::/48; \
+             route add ipv4-flowspec:dst=203.0.113.7/32,proto=17,sport=123"
+        );
+        let [prefix, rule] = &Vec::from_iter(config.routes.values())[..] else {
+            panic!("{:?}", config.routes);
+        };
+        assert_eq!(prefix.keys.communities, ["blackhole", "65000:1:2"]);
+        assert_eq!(
+            (prefix.keys.local_pref, rule.keys.rate_limit),
+            (Some(200), Some(0))
+        );
+        assert!(prefix.expires.is_some() && rule.expires.is_none());
+    }
+
     /// Bug 1277.
     #[test]
     fn the_pins_of_the_old_nodes_gateways_give_way_to_ours() {

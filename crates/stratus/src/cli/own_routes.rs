@@ -45,7 +45,7 @@ pub(super) enum Route {
 
 #[derive(Args)]
 pub(super) struct Options {
-    /// A prefix, or a flowspec rule such as dst=192.0.2.7/32,proto=17,sport=123
+    /// A prefix, or a flowspec rule such as ipv4-flowspec:dst=192.0.2.7/32,proto=17,sport=123
     #[arg(value_name = "ROUTE")]
     prefix: String,
     /// Only say what would change, and for which peers

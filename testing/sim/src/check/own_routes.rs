@@ -17,7 +17,7 @@ const EDITIONS: u32 = 64_997;
 const NEXT_HOP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
 
 fn prefix(number: u8) -> Prefix {
-    Prefix::new([203, 0, number, 0].into(), 24).expect("a valid length")
+    Prefix::new([8, 0, number, 0].into(), 24).expect("a valid length")
 }
 
 pub(crate) fn number_of(route: Prefix) -> Option<u8> {

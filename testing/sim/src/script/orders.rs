@@ -41,6 +41,10 @@ impl Script {
         if kind < 2 {
             self.world.checks.hidden.drained.insert(peer);
         }
+        if kind < 2 || kind == 7 {
+            // New import rules may renumber paths.
+            (self.world.checks.order).allow(peer, self.world.plan.peers[peer]);
+        }
         let change = self.revise(node, |revision: &mut Revision| match kind {
             0 | 1 => revision.drained = &revision.drained ^ &[peer].into(),
             2..5 => _ = revision.own_routes.insert(route, edition),

@@ -28,7 +28,7 @@ const NAMED_ROUTES: usize = 4;
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct RouteChange {
-    /// An IPv4 or IPv6 prefix, or a flowspec rule such as "dst=192.0.2.7/32,proto=17".
+    /// An IPv4 or IPv6 prefix, or a flowspec rule such as "ipv4-flowspec:dst=192.0.2.7/32,proto=17".
     pub(crate) prefix: String,
     /// Remove an added route after so many seconds.
     pub(crate) for_s: Option<u32>,

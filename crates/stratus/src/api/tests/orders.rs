@@ -146,7 +146,7 @@ async fn a_bad_route_changes_nothing() {
             with("expires", json!("2001-01-01T00:00:00Z")),
             "expired already",
         ),
-        ("dst=203.0.113.7/32", hop(), "has no next hop"),
+        ("ipv4-flowspec:dst=203.0.113.7/32", hop(), "has no next hop"),
     ] {
         let line = format!("put /v1/own-routes?prefix={prefix}");
         let error = ask(&mut bench, &line, keys).await.unwrap_err();
