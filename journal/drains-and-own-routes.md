@@ -28,4 +28,3 @@ These were weighed, and only the last was built.
 The price is that of any change: each node reads the whole text, and each shard walks its routes once. So there are 10,000 at most, added a few a second. Expiry is a change too, which the leader makes.
 It waits for no disk, and a cluster that has just formed makes it before it serves. A preview tries the one prefix.
 
-TIMES

@@ -35,6 +35,3 @@ These were weighed, and only the last was built.
 
 The simulator waits for every change of every seed and story, and asks paused and cut-off workers too. Once a peer is no longer awaited, each route in its TCP stream must be as that configuration or a later one exports it.
 
-TEETH
-
-TIMES

@@ -479,8 +479,8 @@ impl Terms {
     /// Whether the log takes the change without its safety checks.
     pub fn is_forced(self, old: &Config, new: &Config) -> bool {
         match self {
-            Terms::Usual { .. } | Terms::Expiry => false,
-            Terms::Forced => true,
+            Terms::Usual { .. } => false,
+            Terms::Forced | Terms::Expiry => true,
             // That would also force a removal.
             Terms::Rollback { .. } => membership(new) == membership(old),
         }

@@ -494,28 +494,26 @@ pub(super) async fn roll_back_when_due(api: Api) {
         let running = api.running(&view.map)?;
         let (leader, serving) = (view.status.leader, || view.map.in_service());
         let is_my_turn = || lock(&timer).is_my_turn(running.version, leader, serving(), now());
-        if view.time_left(&running) != Some(Duration::ZERO) {
-            // A change on trial must stay the last, and a silent cluster copies the other's.
-            if running
-                .config
-                .expired_routes(crate::clock::unix_time())
-                .next()
-                .is_some()
-                && !running.awaits_confirmation()
-                && view.map.cluster_mode.speaks()
-                && is_my_turn()
-                && let Err(error) = api.expire_routes(&running).await
-            {
-                warn!(%error, "cannot remove expired routes yet");
+        let may_serve = if view.time_left(&running) == Some(Duration::ZERO) {
+            if is_my_turn() {
+                _ = api.undo(&running).await?;
             }
+            false
+        } else if own_routes::are_due_to_expire(&running, &view.map) {
+            // A route that stays too long does less harm than a cluster that never serves.
+            let complain = |error: &Failure| warn!(%error, "cannot remove expired routes yet");
+            is_my_turn()
+                && (api.expire_routes(&running).await)
+                    .inspect_err(complain)
+                    .is_err()
+        } else {
+            true
+        };
+        if may_serve && serving().next().is_none() {
             let clearance = Clearance::of(&view.map);
-            if serving().next().is_none() {
-                (api.handle
-                    .on_member(move |it, _| it.set_clearance(clearance)))
-                .await?;
-            }
-        } else if is_my_turn() {
-            _ = api.undo(&running).await?;
+            (api.handle
+                .on_member(move |it, _| it.set_clearance(clearance)))
+            .await?;
         }
         Ok::<_, Failure>(serving().next().map_or(STATUS_POLL, |_| RETRY_AFTER))
     };

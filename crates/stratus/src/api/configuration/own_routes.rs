@@ -83,6 +83,13 @@ pub(in crate::api) async fn remove(
     api.edit_route(asked, None).await
 }
 
+/// A change on trial must stay the last one, and a silent cluster copies the other's changes.
+pub(super) fn are_due_to_expire(running: &Running, map: &cluster::Map) -> bool {
+    running.config.expired_routes(unix_time()).next().is_some()
+        && !running.awaits_confirmation()
+        && map.cluster_mode.speaks()
+}
+
 impl Api {
     async fn edit_route(&self, asked: RouteChange, keys: Option<RouteKeys>) -> Reply<Outcome> {
         let (command, done) = match keys {

@@ -22,6 +22,7 @@ async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (Stat
             json!({"source": {"text": bench.status(node).settings.text}, "dry_run": true})
         }
         (_, "/v1/peers") => json!([]),
+        ("put", _) if path.contains("own-routes") => json!({"next_hop": "192.0.2.254"}),
         ("put", _) => json!({"group": "g"}),
         _ => json!({"name": "n9", "address": "10.0.0.9:7179"}),
     };
@@ -54,6 +55,8 @@ async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
             .replace("{address}", "192.0.2.8")
             .replace("{length}", "30")
             .replace("{name}", "n2"))
+        .replace("{index}", "0")
+        .replace("/own-routes", "/own-routes?prefix=10.0.0.0/8")
         .replace("/explain", "/explain?prefix=10.0.0.0/8")
         .replace("/why", "/why?prefix=10.0.0.0/8&to=192.0.2.7");
         let node = turn % 3;

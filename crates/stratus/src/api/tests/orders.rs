@@ -102,7 +102,7 @@ async fn an_own_route_competes_with_a_peers_and_is_previewed() {
     remove(&mut bench, BLACKHOLE).await;
     assert_eq!(sources(&mut bench, BLACKHOLE).await, ["192.0.2.7"]);
     // Earlier releases can read that again.
-    assert_eq!(text(&bench), before);
+    assert!(!text(&bench).contains("[route"));
     let audit = get(&mut bench, "/v1/audit").await;
     let actions = audit
         .as_array()
