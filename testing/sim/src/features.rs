@@ -13,8 +13,11 @@ pub const LONG_SEEDS: u64 = 10_000_000_000;
 /// Only seeds from here on change keys, as that takes one more round and signatures are slow to simulate.
 const KEY_SEEDS: u64 = 9_000_000_000;
 
-/// Only seeds from here on drain peers and originate routes, so that the earlier ones keep their stories.
-const ORDER_SEEDS: u64 = 11_000_000_000;
+/// Likewise for TCP-AO.
+const AO_SEEDS: u64 = 11_000_000_000;
+
+/// Likewise for drains and own routes.
+const ORDER_SEEDS: u64 = 12_000_000_000;
 
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -53,6 +56,8 @@ pub enum Feature {
     Classes,
     /// Peers change their TCP-MD5 keys on live connections, in the middle of a fault.
     Keys,
+    /// Most peers have TCP-AO, and roll their keys over in the middle of a fault.
+    Ao,
     /// Peers are drained and own routes come and go, beside new policies, a stalled client and faults.
     Orders,
 }
@@ -63,6 +68,7 @@ impl Feature {
         match self {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             Self::Keys => KEY_SEEDS,
+            Self::Ao => AO_SEEDS,
             Self::Orders => ORDER_SEEDS,
             _ => 0,
         }
@@ -78,7 +84,7 @@ impl Feature {
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages | Self::Orders => 60,
-            Self::Budget | Self::Keys => 15,
+            Self::Budget | Self::Keys | Self::Ao => 15,
             Self::Classes => 25,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);

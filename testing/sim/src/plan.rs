@@ -14,7 +14,7 @@ use crate::{
     backbone::Extras,
     check::{memory::BUDGET_MIB, own_routes},
     features::{Feature, LONG_SEEDS},
-    network::{frame::KEYS, router},
+    network::{ao, frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
     time::{Dice, micros, seconds},
@@ -295,7 +295,7 @@ impl Plan {
             has_budget: has(Feature::Budget),
             has_classes: has(Feature::Classes),
             has_orders: has(Feature::Orders),
-            changes_keys: has(Feature::Keys),
+            changes_keys: has(Feature::Keys) || has(Feature::Ao),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -364,6 +364,10 @@ impl Plan {
             .filter(|_| plan.changes_keys)
         {
             peer.extras.signs = true;
+        }
+        for peer in plan.peers.iter_mut().filter(|_| has(Feature::Ao)) {
+            peer.extras.prefers_ao = dice.percent(70);
+            peer.extras.signs |= peer.extras.prefers_ao;
         }
         plan
     }
@@ -496,6 +500,10 @@ impl Plan {
                 "[key_chain.all.key.{key}]\npassword = '{}'",
                 KEYS[key]
             ));
+        }
+        if self.peers.iter().any(|it| it.extras.has_ao()) {
+            let first = revision.chain.is_empty().then_some(&0);
+            (revision.chain.iter().chain(first)).for_each(|&key| line(ao::key_toml(key)));
         }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {

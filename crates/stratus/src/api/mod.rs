@@ -11,6 +11,7 @@ mod bench;
 mod bmp;
 mod configuration;
 mod events;
+mod history;
 pub(crate) mod http;
 mod metrics;
 pub(crate) mod model;
@@ -20,6 +21,7 @@ mod peers;
 mod questions;
 pub(crate) mod receipts;
 pub(crate) mod routes;
+mod syslog;
 #[cfg(test)]
 mod tests;
 
@@ -38,8 +40,8 @@ pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
 pub(crate) use configuration::resets::listed;
-pub(crate) use configuration::{drain, own_routes};
-pub(crate) use http::access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use configuration::{drain, own_routes, tokens};
+pub(crate) use http::access::{ADMIN_TOKEN, NAMED_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;
 pub(crate) use questions::encode_for_outside;
@@ -74,10 +76,14 @@ struct Api {
     previewing: Arc<tokio::sync::Mutex<()>>,
     /// Held while routes are counted for a command, so that many such cost no more than one does.
     counting: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the route history is searched, so that one copy of it is out.
+    searching: Arc<tokio::sync::Mutex<()>>,
+    loan: Arc<Mutex<Option<history::copy::Loan>>>,
     counted: Arc<Mutex<routes::counts::Counted>>,
     reading: Arc<configuration::parsing::Reading>,
     /// The nodes that want to edit the configuration, while this one leads.
     writers: Arc<Mutex<control::writers::Writers>>,
+    tokens: Arc<Mutex<tokens::Known>>,
     trail: Arc<audit::Trail>,
     speaking: Arc<Mutex<bmp::Speaking>>,
     relay: crate::outside::Relay,
@@ -113,15 +119,16 @@ pub(crate) async fn serve(
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
     tokio::spawn(events::spread(api.clone()));
+    tokio::spawn(history::copy::fill_in(api.clone()));
     tokio::spawn(peers::lags::learn_on_return(api.clone()));
     tokio::spawn(configuration::roll_back_when_due(api.clone()));
     tokio::spawn(audit_file::keep_on_disk(api.clone()));
     tokio::spawn(audit::spread(api.clone()));
+    syslog::start(&api);
     bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
-    server
-        .serve(operations::router().route_layer(audit).with_state(api))
-        .await
+    let routes = operations::router().route_layer(audit);
+    (server.serve(routes.with_state(api.clone()), Arc::new(api))).await
 }
 
 async fn answer_others(api: Api, mut questions: mpsc::Receiver<Question>) {
@@ -165,9 +172,12 @@ impl Api {
             copying: Arc::default(),
             previewing: Arc::default(),
             counting: Arc::default(),
+            searching: Arc::default(),
+            loan: Arc::default(),
             counted: Arc::default(),
             reading: Arc::default(),
             writers: Arc::default(),
+            tokens: Arc::default(),
             trail: Arc::default(),
             speaking: Arc::default(),
             relay: Default::default(),
@@ -257,7 +267,7 @@ fn now() -> std::time::Instant {
 /// An answer other than 200.
 #[derive(Debug, thiserror::Error)]
 #[error("{1}")]
-struct Failure(StatusCode, String);
+pub(crate) struct Failure(StatusCode, String);
 
 type Reply<T> = Result<Json<T>, Failure>;
 

@@ -12,8 +12,10 @@ mod loss_guard;
 mod orders;
 mod peer_edits;
 mod room;
+mod route_history;
 mod showing;
 mod stories;
+mod tokens;
 mod upgrade;
 mod waiting;
 

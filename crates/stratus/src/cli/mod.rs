@@ -8,6 +8,7 @@ mod create;
 mod doctor;
 mod drain;
 mod dump;
+mod history;
 mod migrate;
 mod nodes;
 mod outside;
@@ -16,6 +17,7 @@ mod peer_edits;
 mod receipts;
 mod seen;
 mod text;
+mod tokens;
 mod upgrade;
 
 use std::io::{ErrorKind, Write};
@@ -61,6 +63,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             let call = api.get("/v1/why").query(model::WhyQuery { prefix, to })?;
             wait(call.show(answers::explanation))
         }
+        Command::History(asked) => wait(history::history(api, asked)),
         Command::Events { follow, peer } => {
             let call = api.get("/v1/events").query(EventQuery { follow, peer })?;
             wait(call.show_each(text::event))
@@ -93,6 +96,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
             None => wait(nodes::wait_until_ready(api, redundant, timeout)),
         },
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
+        Command::Token(what) => wait(tokens::token(api, what)),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
         Command::Import(asked) => migrate::import(asked),
         Command::Compare(asked) => wait(migrate::compare(api, asked)),
@@ -176,6 +180,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Show::Churn(asked) => history::churn(api, asked).await,
         Show::Rpki { prefix } => {
             let call = api
                 .get("/v1/rpki")

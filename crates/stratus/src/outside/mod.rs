@@ -1,15 +1,11 @@
 //! The thread that fetches [ROAs and costs](rib::roas_and_costs), on the one node that writes them.
 //!
-//! `roas` chooses among the caches, with each of which `rtr` speaks, if need be through a `relay`. `costs`
-//! has a `watch` on the BGP-LS routes, and takes a `snapshot` of them, in which `topology` finds shortest paths.
-//! `losses` tells what has left the IGP from what has only left the feed.
-//! `roas` and `costs` say what the ROAs and costs should be, and the difference goes to the log.
+//! It gives [`inputs`] its sockets, files and clocks. `roas` and `costs` say what the ROAs and costs should be,
+//! and the difference goes to the log.
 //! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
 
 mod costs;
-mod link_state;
-mod losses;
-mod notify;
+mod kernel;
 mod producers;
 mod questions;
 mod relay;
@@ -18,8 +14,6 @@ mod rtr;
 mod saved;
 mod saved_costs;
 mod snapshot;
-mod topology;
-mod watch;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -54,6 +48,7 @@ pub(crate) async fn answer(handle: &Handle, relay: &Relay, data_dir: &Path, ask:
         Ask::SavedCosts(is_whole) => {
             postcard::to_stdvec(&saved_costs::read(data_dir, is_whole).await)
         }
+        Ask::KernelRoutes(query) => postcard::to_stdvec(&kernel::read(query).await),
         Ask::Flush => postcard::to_stdvec(&snapshot::flush(handle).await),
     };
     answer.expect("plain values serialise").into()
@@ -80,8 +75,19 @@ pub(crate) fn start(
             term: writer.term,
             topic,
         };
-        let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
-        let of_costs = |it: &Writer| (it.config.learns_igp(), it.budget_bytes);
+        let of_roas = |it: &Writer| {
+            (
+                it.config.rpki.clone(),
+                inputs::roas::most_roas(it.budget_bytes),
+            )
+        };
+        let of_costs = |it: &Writer| {
+            (
+                it.config.learns_igp(),
+                it.config.kernel_table(),
+                it.budget_bytes,
+            )
+        };
         crate::runtime::runtime()?.block_on(async {
             tokio::join!(
                 while_writer(&handle, of_roas, async |it, settings| roas::run(

@@ -20,6 +20,7 @@
 //! | `kept` | graceful restart: no prefix is lost while its source is kept or awaited |
 //! | `counters` | each session's counters are those of the wire |
 //! | `ages` | each path is as old as its UPDATE |
+//! | `history` | each node's route history is the log's |
 //! | `receipts` | a peer that is said to have a change has it |
 //! | `own_routes` | P2 to P4 for the routes that the reflector originates |
 //! | `memory` | P6: counted memory stays within the budget |
@@ -31,6 +32,7 @@ pub(crate) mod counters;
 mod gap;
 pub(crate) mod health;
 mod hidden;
+pub(crate) mod history;
 pub(crate) mod kept;
 pub(crate) mod links;
 mod log;

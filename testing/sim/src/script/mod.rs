@@ -278,6 +278,7 @@ impl Script {
         self.wait_until(|world| world.checks.receipts.all_have_come())?;
         info!("converged");
         self.world.compare_counters()?;
+        crate::check::history::all_are_right(&self.world)?;
         if self.world.machines.iter().all(|it| it.has_wall_clock) {
             ages::all_are_right(&self.world)?;
         }
