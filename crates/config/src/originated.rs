@@ -8,12 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bgp::{Attributes, Family, Key};
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, value};
 
 use crate::check::{Checked, require};
-use crate::file::At;
+use crate::file::{At, RouteKeys};
 use crate::policy::one_community;
 use crate::{Config, Error, Router};
 
@@ -29,24 +27,7 @@ const TRAFFIC_RATE: u64 = 0x8006 << 48;
 
 type Problem = (String, &'static str);
 
-/// A route that the reflector originates.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RouteKeys {
-    /// A unicast route needs one, of its own IP version. For a blackhole, name an address that routers discard.
-    pub next_hop: Option<IpAddr>,
-    /// Of any kind, as in a policy: "blackhole", "65000:666", "65000:1:2" or "rt:65000:2".
-    #[serde(default)]
-    pub communities: Vec<String>,
-    /// Default: 100.
-    pub local_pref: Option<u32>,
-    /// For a flowspec rule, the bytes a second that may pass. 0 discards all.
-    pub rate_limit: Option<u32>,
-    /// When it is removed, in UTC, as in "2030-01-01T12:00:00Z". Default: never.
-    pub expires: Option<String>,
-}
-
-/// The same, checked.
+/// A route that the reflector originates, checked.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OwnRoute {
     /// As it is written.

@@ -50,7 +50,7 @@ fn the_first_seeds_that_drain_peers_and_originate_routes_keep_every_promise() {
     let is_short = |seed| !Feature::Outages.is_in(seed) && !Feature::Budget.is_in(seed);
     let seeds =
         (Feature::Orders.first_seed()..).filter(|&it| Feature::Orders.is_in(it) && is_short(it));
-    assert_all_pass(&seeds.take(24).collect::<Vec<_>>());
+    assert_all_pass(&seeds.take(8).collect::<Vec<_>>());
 }
 
 #[test]

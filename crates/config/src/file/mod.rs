@@ -5,6 +5,7 @@
 
 mod features;
 pub(crate) mod policy;
+mod route;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ pub(crate) use features::{
     BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent, SyslogKeys,
 };
 use policy::{AsSet, CommunitySet, Policy, PrefixSet};
+pub use route::RouteKeys;
 
 /// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
 pub const MOST_PATHS: u8 = 64;
@@ -142,7 +144,7 @@ pub(crate) struct File {
     pub(crate) peer: Vec<Peer>,
     /// The routes that the reflector originates, by prefix or flowspec rule. `stratus route` edits them.
     #[serde(default)]
-    pub(crate) route: BTreeMap<At<String>, crate::RouteKeys>,
+    pub(crate) route: BTreeMap<At<String>, RouteKeys>,
     #[serde(default)]
     pub(crate) key_chain: BTreeMap<At<String>, KeyChain>,
     #[serde(default)]
