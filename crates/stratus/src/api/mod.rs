@@ -19,6 +19,7 @@ mod nodes;
 mod operations;
 mod peers;
 mod questions;
+pub(crate) mod receipts;
 pub(crate) mod routes;
 mod syslog;
 #[cfg(test)]
@@ -38,7 +39,8 @@ use tokio::time::Instant;
 pub(crate) use audit::{AUTHOR, Action, Trail};
 pub(crate) use configuration::convergence::{FILE_HEADER, LONGEST_CHANGE};
 pub(crate) use configuration::preview::LONGEST_PREVIEW;
-pub(crate) use configuration::tokens;
+pub(crate) use configuration::resets::listed;
+pub(crate) use configuration::{drain, own_routes, tokens};
 pub(crate) use http::access::{ADMIN_TOKEN, NAMED_TOKEN, READER_TOKEN};
 pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
 pub(crate) use nodes::doctor::Diagnosis;

@@ -283,7 +283,7 @@ pub(super) fn peers(all: &Peers) -> String {
             peer.address,
             or_dash(session.and_then(|session| session.asn)),
             or_dash(peer.group.as_ref()),
-            peer.state,
+            peer.shown_state(),
             or_dash(session.and_then(|session| session.uptime_s).map(duration)),
             or_dash(session.map(|session| session.routes)),
             or_dash(session.map(|session| format!("{:.1}s", session.lag_s))),
@@ -320,7 +320,7 @@ pub(super) fn peer(peer: &Peer) -> String {
         row!["Description", or_dash(peer.description.as_ref())],
         row!["Group", or_dash(peer.group.as_ref())],
         row!["Role", or_dash(peer.role)],
-        row!["State", peer.state],
+        row!["State", peer.shown_state()],
         row!["Owner", peer.owner],
         row!["Standbys", or_dash(standbys)],
     ];
@@ -579,6 +579,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     for peer in &outcome.kept_disabled {
         diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
     }
+    for order in &outcome.kept_orders {
+        diff += &format!("`stratus {order}` stays in force, as only a command undoes it.\n");
+    }
     for (peer, range) in &outcome.still_admitted {
         diff += &format!(
             "The range {range} still admits {peer}; `peer disable` keeps an address out.\n"
@@ -614,6 +617,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),
     };
+    let receipt =
+        |index| format!("`stratus wait --index {index}` waits until the clients have it.\n");
+    let text = text + &outcome.index.map(receipt).unwrap_or_default();
     match outcome.underway {
         true => text + "Some prefixes may still follow an earlier version.\n",
         false => text,
