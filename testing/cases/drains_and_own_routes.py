@@ -28,7 +28,7 @@ from wiring import main
 for name in "STRATUS_NO_WAIT", "STRATUS_ALLOW_LOSS":
     os.environ.pop(name, None)
 OLD = os.environ.get("STRATUS_SECOND_BIN")
-FRR, BIRD, PE, SLOW, OUTSIDE = (f"198.19.0.{n}" for n in (1, 2, 3, 4, 5))
+FRR, BIRD, PE, SLOW = (f"198.19.0.{n}" for n in (1, 2, 3, 4))
 SHARED, SOLE, HOLE, RULE = "12.0.0.0/24", "13.0.0.0/24", "203.0.113.7/32", "ipv4-flowspec:dst=203.0.113.7/32,proto=17,sport=123"
 BLACKHOLE = "--next-hop", "192.0.2.1", "--community", "blackhole"
 FRR_TEXT = f"""route-map backup permit 10
@@ -215,14 +215,18 @@ def check(net):
 def times(net):
     network, count = Network(net), int(os.environ["TIMES"])
     keys = [route(V4, socket.inet_ntoa(struct.pack("!I", (16 << 24) + (n << 8))) + "/24") for n in range(count)]
-    for number, address in enumerate((PE, OUTSIDE)):
-        source = net.peer(address, [V4], hold=0)
-        background(drop, source)
+    peers = [net.peer(f"198.19.0.{number}", [V4], hold=0) for number in range(3, 15)]
+    for peer in peers:
+        peer.reads = False
+    # Each parser has one more read under way, which must begin at a message.
+    network.do("wait", "--index", str(network.ask("route", "add", HOLE, *BLACKHOLE)["index"]))
+    time.sleep(0.5)
+    for peer in peers:
+        background(drop, peer)
+    for number, source in enumerate(peers[:2]):
         for at in range(0, count, 10):
             source.send(source.announcement(keys[at : at + 10], attribute(0xC0, 8, struct.pack("!I", at)), length=number))
-    for number in range(10):
-        background(drop, net.peer(f"198.19.0.{10 + number}", [V4], hold=0))
-    assert until(lambda: network.ask("show", "cluster")["paths"] == 2 * count, 200)
+    assert until(lambda: network.ask("show", "cluster")["paths"] == 2 * count + 1, 200)
     network.do("wait", "--index", str(network.ask("route", "remove", HOLE)["index"]))
     taken = {}
     for _ in range(3):
@@ -243,12 +247,11 @@ def times(net):
                 taken.setdefault(f"  wait after {name}", []).append(time.monotonic() - middle)
     for name, each in taken.items():
         say(f"{name}: median {1000 * statistics.median(each):.0f} ms, longest {1000 * max(each):.0f} ms")
-    return []
+    return [it.ended for it in peers if it.ended]
 
 
 def drop(peer):
     """Reads faster than a parser in Python can."""
-    peer.reads = False
     while peer.socket.recv(1 << 20):
         pass
 
