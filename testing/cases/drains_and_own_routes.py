@@ -5,6 +5,7 @@ FRR is a PE with a backup path, which it hides while another PE's is better. Tha
 lack the route. BIRD must also see each originated route announced once and withdrawn once.
 
 With STRATUS_SECOND_BIN, the last release must refuse the sessions while an order is in force, and take them afterwards.
+SHOT=FILE.png has Chromium draw the web page.
 TIMES=PREFIXES: it only prints how long each command takes on a table of that size, with two sources and ten clients.
 """
 
@@ -172,6 +173,9 @@ class Network:
 
     def outlast(self):
         say(self.do("config", "apply", "--force", self.pair.old.file), self.do("show", "summary"))
+        if shot := os.environ.get("SHOT"):
+            self.net.sh(self.pair.old.hosts[0], f"timeout 60 chromium --headless --no-sandbox --user-data-dir={self.net.files}/browser --window-size=1400,1500 "
+                                                f"--virtual-time-budget=3000 --screenshot={shot} http://127.0.0.1:{self.pair.old.api}/")
         self.found += self.pair.hand_over()
         self.claim(self.ask("show", "peer", PE)["drained"] and RULE in self.do("route", "list"), "the hand-over lost an order")
         self.do("wait", "--index", str(self.ask("peer", "undrain", PE)["index"]))
