@@ -28,3 +28,25 @@ These were weighed, and only the last was built.
 The price is that of any change: each node reads the whole text, and each shard walks its routes once. So there are 10,000 at most, added a few a second. Expiry is a change too, which the leader makes.
 It waits for no disk, and a cluster that has just formed makes it before it serves. A preview tries the one prefix.
 
+## Time
+
+Three nodes, twelve peers and the command shared four vCPUs of a busy machine, built without LTO. Two of the peers send the whole table. Each figure is the median and the longest of three, in ms (`TIMES=1000000 drains_and_own_routes.py`).
+Only a drain waits for the clients itself.
+
+| | 100 prefixes | 1,000,000 prefixes |
+| --- | --- | --- |
+| `route add --dry-run` | 16, 20 | 15, 31 |
+| `route add` | 77, 103 | 114, 134 |
+| `wait --index` after that | 16, 27 | 12, 59 |
+| `route remove` | 105, 107 | 112, 165 |
+| `peer drain` | 302, 328 | 13,163, 13,287 |
+| `peer drain --allow-loss`, which has no preview | 284, 286 | 6,429, 7,048 |
+| `peer undrain` | 270, 292 | 5,364, 5,394 |
+| `wait --index` after that | 16, 17 | 323, 357 |
+
+An earlier run on the large table, in which the test's own reader lost a client, was up to 14% slower for drains. Every route had an alternative. One that has none adds two seconds.
+
+## What went wrong
+
+- At first a node let a new cluster serve unless it was its own turn to remove an expired route. Before the first election it is nobody's turn, so that route could be served. The test with full disks found that serving began too early.
+- A drain renumbers ADD-PATH ids, as other changes of import do. The simulator allows that only after such a change, and had to be told.

@@ -35,3 +35,13 @@ These were weighed, and only the last was built.
 
 The simulator waits for every change of every seed and story, and asks paused and cut-off workers too. Once a peer is no longer awaited, each route in its TCP stream must be as that configuration or a later one exports it.
 
+Eight seeds with `orders` caught each of three planted faults: no wait for the ACK in four of them, no look at the views in one, and the version before in seven.
+Nothing was planted for the single rows of the first table.
+
+A wait for a change that has arrived takes 11 to 16 ms with twelve peers, the command's start included. It was not timed with thousands.
+
+## What is left
+
+- A client that is stalled is named even if the change sends it nothing, or it had the change before it stalled.
+- `peer clear`, `peer release` and `node drain` change no configuration, and return no index.
+- A cluster that has just formed has its first version in force from the start. So a wait does not cover the moment in which its shards first decide the own routes.
