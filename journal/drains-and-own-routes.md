@@ -48,5 +48,5 @@ An earlier run on the large table, in which the test's own reader lost a client,
 
 ## What went wrong
 
-- At first a node let a new cluster serve unless it was its own turn to remove an expired route. Before the first election it is nobody's turn, so that route could be served. The test with full disks found that serving began too early.
+- A cluster with full disks at first served a route that had expired while it was down. A node let it serve unless it was that node's turn to remove the route, and the removal was not forced. Both were changed at once.
 - A drain renumbers ADD-PATH ids, as other changes of import do. The simulator allows that only after such a change, and had to be told.
