@@ -5,7 +5,6 @@ Under load, peers of both IP versions roll over through three algorithms, with a
 Sequence numbers wrap in both directions. A real GoBGP stays up throughout, and each kind of wrong key is named.
 
 STRATUS_SECOND_BIN=PROGRAM, of a release without TCP-AO: the hand-over must be refused, and cost no session.
-With `--cost`, it only prints the nodes' processor time for the same tables under TCP-MD5 and under each algorithm.
 """
 
 import base64
@@ -26,11 +25,11 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "cases"))
 
 import linux_ao
 import machine
-from common import LAB, ROUTER, SERVICE, STRATUS, background, proc, wait_for
+from common import LAB, ROUTER, SERVICE, STRATUS, background, wait_for
 from linux_ao import Key
 from machine import HOST, NETWORK, NETWORK6
 from operating import cli, fetch, owner, said
-from speakers import SERVICE6, V4, Load, Speaker, route, run_lab, say, settle, sign
+from speakers import SERVICE6, Load, Speaker, run_lab, say, settle, sign
 
 # As the peers have them.
 KEYS = {
@@ -42,7 +41,6 @@ KEYS = {
 SOURCE, WRAPPING, CALLED, GOBGP, REBOOTING = (f"{NETWORK}{n}" for n in range(1, 6))
 CLIENTS = [WRAPPING, f"{NETWORK}6", f"{NETWORK6}7"]
 FOLDER, PORT, HOLD_S, BEFORE_WRAP = os.path.abspath(sys.argv[1]), 8000, 30, 1 << 20
-COSTS = "--cost" in sys.argv
 
 
 def configuration(ids, preferred=None):
@@ -51,10 +49,10 @@ def configuration(ids, preferred=None):
         ids = f"send_id = {key.receive_id}, receive_id = {key.send_id}, include_options = {json.dumps(key.include_options)}"
         return f'key.{number} = {{ password = "{key.password}", algorithm = "{key.algorithm}", {ids} }}\n'
 
-    peers = {f"{NETWORK}0/24": "pes", f"{NETWORK6}/64": "pes", CALLED: "pes", GOBGP: "first", f"{NETWORK}32/28": "md5"}
+    peers = {f"{NETWORK}0/24": "pes", f"{NETWORK6}/64": "pes", CALLED: "pes", GOBGP: "first"}
     group = f'role = "client"\nhold_time = {HOLD_S}\n'
     return (
-        f'{ROUTER}[group.pes]\n{group}key_chain = "pes"\n[group.md5]\n{group}password = "hunter0"\n'
+        f'{ROUTER}[group.pes]\n{group}key_chain = "pes"\n'
         + f'[group.first]\n{group}passive = true\nkey_chain = "first"\n[key_chain.first]\n{entry(1)}'
         + "".join(f'[[peer]]\naddress = "{address}"\ngroup = "{name}"\n' for address, name in peers.items())
         + f"[key_chain.pes]\npreferred = {preferred or max(ids)}\n"
@@ -98,10 +96,6 @@ class Operator:
 
     def shows_a_secret(self):
         return bool(self._lab.log("hunter")) or any("hunter" in it for it in self._output)
-
-    def processor_s(self):
-        tasks = [(pid, task) for pid in self._lab.pids().values() for task in os.listdir(f"/proc/{pid}/task")]
-        return sum(int(proc(pid, f"task/{task}/schedstat").split()[0]) for pid, task in tasks) / 1e9
 
 
 def on_host(lab):
@@ -270,47 +264,9 @@ def in_service(operator):
     return failures
 
 
-def costs(operator):
-    """Each table is 8 MB, and goes to seven clients that only read."""
-    source = Speaker(f"{NETWORK}33", [V4], hold=0, connected=connect(f"{NETWORK}33", "hunter0"))
-    padding = bytes([0xC0, 200, 200]) + bytes(200)
-    for n in range(30_000):
-        source.send(source.announcement([route(V4, f"16.{n >> 8}.{n & 255}.0/24")], struct.pack("!BBBI", 0x80, 4, 4, n) + padding))
-    source.end_of_rib(V4)
-    operator.set_keys([1, 2, 3], 1)
-    time.sleep(10)
-    kinds = {"nothing": None, "TCP-MD5": "hunter0", **{key.algorithm: key for key in map(KEYS.get, (1, 2, 3))}}
-
-    def measure(name, key):
-        addresses = [f"{NETWORK}{n + (34 if key == 'hunter0' else 20)}" for n in range(7 * bool(key))]
-        before, since = operator.processor_s(), time.monotonic()
-        clients = [Reader(it, [V4], hold=0, connected=connect(it, key)) for it in addresses]
-        assert wait_for(lambda: time.sleep(0.1 if key else 5) or all(it.bytes > 7_500_000 for it in clients), 100)
-        say(f"{name}: {operator.processor_s() - before:.3f} processor s in {time.monotonic() - since:.1f} s")
-        for it in clients:
-            it.hang_up(reset=True)
-        time.sleep(1)
-
-    for it in list(kinds.items()) * 3:
-        measure(*it)
-    return []
-
-
-class Reader(Speaker):
-    """It counts what it gets, which is all that an emulated processor has time for."""
-
-    bytes = 0
-
-    def _read(self):
-        self.up.set()
-        while not self.ended and (more := self.socket.recv(1 << 20)):
-            self.bytes += len(more)
-        self.socket.close()
-
-
 if "--guest" not in sys.argv:
     os.environ.setdefault("STRATUS_SECOND_BIN", STRATUS or "")
     run_lab(on_host, configuration([1]))
-complaints = (costs if COSTS else in_service)(xmlrpc.client.ServerProxy(f"http://{HOST}:{PORT}"))
+complaints = in_service(xmlrpc.client.ServerProxy(f"http://{HOST}:{PORT}"))
 print(*(f"FAIL: {it}" for it in complaints), sep="\n", flush=True)
 os._exit(1 if complaints else 0)

@@ -16,6 +16,7 @@ pub(crate) fn of(
     group: &file::Group,
     policy: &Policy,
     router: &Router,
+    local_as: crate::LocalAs,
 ) -> Checked<Vec<(Family, Arc<[u8]>)>> {
     let Some(file::DefaultOriginate { next_hops, .. }) = &group.default_originate else {
         return Ok(Vec::new());
@@ -46,13 +47,13 @@ pub(crate) fn of(
             everything.into(),
             router.router_id.into(),
             &mut attrs,
-            router.asn,
+            local_as.in_paths,
         );
         let problem = "`default_originate.policy` rejects this default route";
         let remedy = "give that policy `default = \"accept\"`, or remove the next hop";
         require(verdict == Verdict::Accept, next_hops, problem, remedy)?;
         if group.role == Role::Ebgp {
-            attrs.as_path.prepend(router.asn);
+            local_as.prepend_to(&mut attrs.as_path);
             attrs.local_pref = None;
         } else {
             attrs.local_pref.get_or_insert(DEFAULT_LOCAL_PREF);
@@ -62,7 +63,7 @@ pub(crate) fn of(
         require(len <= MOST_BYTES, next_hops, problem, remedy)?;
         if let Some(role) = &group.local_role {
             // RFC 9234 section 5. Only a marked route can leak, and no policy can mark this one.
-            role.release(&mut attrs, router.asn);
+            role.release(&mut attrs, local_as.of_session());
         }
         Ok((family, attrs.to_bytes().into()))
     };

@@ -141,6 +141,10 @@ pub struct Group {
     pub import: Arc<Policy>,
     /// Applied to what they are sent.
     pub export: Arc<Policy>,
+    /// Who we are to its peers.
+    pub local_as: crate::LocalAs,
+    /// Its clients are fully meshed, so they are sent no route of a client with this cluster id (RFC 4456 section 5).
+    pub meshed_cluster: Option<std::net::Ipv4Addr>,
     /// What is done about private AS numbers in the paths that they are sent.
     pub private_as: Option<PrivateAs>,
     /// The attributes of the default routes that they are sent in place of the table's.
@@ -214,6 +218,11 @@ impl Group {
         LocationId((fingerprint(&rules) as u32).max(1))
     }
 
+    /// The same as its field, in a family. A membership is always reflected, as a client's may stand for a non-client's too.
+    pub fn meshed_cluster_in(&self, family: bgp::Family) -> Option<std::net::Ipv4Addr> {
+        (self.meshed_cluster).filter(|_| family != bgp::Family::RtConstrain)
+    }
+
     /// The attributes of the default route that we originate for its peers in a family.
     pub fn default_route(&self, family: bgp::Family) -> Option<&Arc<[u8]>> {
         let found = self.default_routes.iter().find(|it| it.0 == family);
@@ -226,6 +235,7 @@ impl Group {
         self.allows_fewer_prefixes_than(other)
             || hops(self) < hops(other)
             || self.send_hold_time < other.send_hold_time
+            || (other.local_as.in_open.iter()).any(|&it| !self.local_as.answers_to(it))
             || other.keys().any(|it| !self.accepts_key(Some(it)))
     }
 

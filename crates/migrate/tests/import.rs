@@ -147,7 +147,6 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
     let frr = [
         "always-compare-med",
         "10.9.0.1",
-        "local-as",
         "swp1",
         "network",
         "maximum-prefix",
@@ -155,19 +154,12 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
         "set weight",
         "match tag",
     ];
-    let bird = [
-        "protocol static",
-        "ospf_tag",
-        "preference",
-        "upstream",
-        "import limit",
-    ];
+    let bird = ["protocol static", "ospf_tag", "preference", "import limit"];
     let junos = [
         "path-selection",
         "authentication-key",
         "10.1.0.0/16",
         "bfd-liveness",
-        "local-as",
         "from tag",
         "preference 7",
     ];

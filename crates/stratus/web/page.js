@@ -243,7 +243,7 @@ async function refreshPeer() {
     ["State", element("span", peer.state, peer.state)], ["Description", peer.description], ["Group", peer.group],
     ["Flaps", number(peer.flaps)], ["Last error", peer.last_error && `${peer.last_error} (${when(peer.last_error_time_ms)})`],
     ["Refused SYN", peer.refused_connection], ["Held down", peer.hold_down?.reason],
-    ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
+    ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Local AS", session?.conduct.local_as], ["Router id", session?.router_id],
     ["Hold time", session?.hold_time_s], ["Families", session?.families.join(", ")], ["Not agreed", unagreed?.join(", ")],
     ["Capabilities", session?.capabilities.join(", ")], ["Signed with", session?.key], ["Owner", peer.owner],
     ["Churn", session && `${number(session.counters.churn_per_minute)} routes in the last minute`],

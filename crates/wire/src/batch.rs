@@ -245,6 +245,7 @@ mod tests {
 
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use proptest::strategy::ValueTree;
 
     use super::*;
     use crate::frame::Hop;
@@ -316,6 +317,60 @@ mod tests {
                 prop_assert_eq!(stream, whole);
             }
             prop_assert!(frames.next().is_none());
+        }
+    }
+
+    /// `cargo test --release -p stratus-wire --lib cost -- --ignored --nocapture`
+    #[test]
+    #[ignore = "a benchmark"]
+    fn cost_of_each_kind_of_signature() {
+        let mut runner = proptest::test_runner::TestRunner::deterministic();
+        let mut one = segments().new_tree(&mut runner).unwrap().current();
+        let [ours, theirs] = [one.transmit.seq; 2].map(ao::Stream::new);
+        let (streams, secret) = (Streams { ours, theirs }, &b"a secret"[..]);
+        let with_ao = ao::Algorithm::ALL.map(|algorithm| {
+            let key = MasterKey {
+                algorithm,
+                send_id: 1,
+                receive_id: 1,
+                covers_options: true,
+                secret: secret.into(),
+            };
+            (
+                algorithm.name(),
+                Signing::Ao {
+                    key: key.into(),
+                    wanted_id: 1,
+                    streams,
+                },
+            )
+        });
+        let least_ns = |act: &mut dyn FnMut()| {
+            let times = (0..3000).map(|_| {
+                let began = std::time::Instant::now();
+                act();
+                began.elapsed().as_nanos()
+            });
+            times.min().unwrap()
+        };
+        for (name, signing) in [("md5", secret.into())].into_iter().chain(with_ao) {
+            let mut batch = Batch::default();
+            (one.signing, one.transmit.mss) = (Some(signing.clone()), 1440);
+            // A burst has about ten segments in a transmit, and an ACK for each transmit.
+            let [full, bare] = [(10, 14_400), (1, 0)].map(|(count, bytes)| {
+                one.transmit.payload = [Bytes::from(vec![7; bytes])].into_iter().collect();
+                let all = || std::iter::repeat_n(Outgoing::Segments(one.clone()), 16);
+                least_ns(&mut || batch.fill(all())) / (16 * count)
+            });
+            let frame = Vec::from_iter(batch.parts(0)).concat();
+            let packet = Packet::in_frame(&frame).unwrap();
+            let checked = least_ns(&mut || match &signing {
+                Signing::Md5(secret) => assert!(packet.verify(Some(secret))),
+                Signing::Ao { key, .. } => assert!(packet.verify_ao(key, streams)),
+            });
+            println!(
+                "{name}: {full} ns for a full segment, {bare} for an ACK, and {checked} to check that"
+            );
         }
     }
 }

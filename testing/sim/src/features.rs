@@ -13,8 +13,8 @@ pub const LONG_SEEDS: u64 = 10_000_000_000;
 /// Only seeds from here on change keys, as that takes one more round and signatures are slow to simulate.
 const KEY_SEEDS: u64 = 9_000_000_000;
 
-/// Likewise for TCP-AO.
-const AO_SEEDS: u64 = 11_000_000_000;
+/// Features that came later begin here, so that the lower seeds keep their runs.
+const LATER_SEEDS: u64 = 11_000_000_000;
 
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -55,6 +55,8 @@ pub enum Feature {
     Keys,
     /// Most peers have TCP-AO, and roll their keys over in the middle of a fault.
     Ao,
+    /// Peers have `local_as`, and clients may be fully meshed.
+    Merger,
 }
 
 impl Feature {
@@ -63,7 +65,7 @@ impl Feature {
         match self {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             Self::Keys => KEY_SEEDS,
-            Self::Ao => AO_SEEDS,
+            Self::Ao | Self::Merger => LATER_SEEDS,
             _ => 0,
         }
     }
@@ -78,7 +80,7 @@ impl Feature {
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages => 60,
-            Self::Budget | Self::Keys | Self::Ao => 15,
+            Self::Budget | Self::Keys | Self::Ao | Self::Merger => 15,
             Self::Classes => 25,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);

@@ -48,7 +48,7 @@ pub(crate) struct Ledger(Vec<Announcement>);
 impl Ledger {
     pub(crate) fn add(
         &mut self,
-        source: usize,
+        (source, profile): (usize, &Profile),
         path_id: u32,
         written: Time,
         mut attributes: Attributes,
@@ -59,7 +59,7 @@ impl Ledger {
             source,
             path_id,
             written,
-            route: reflector::route(&attributes).expect("peers draw well-formed routes"),
+            route: reflector::taken_in(profile, attributes.clone()),
             attributes,
         });
         Version(version)

@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub(crate) const ASN: u32 = 65_000;
+/// That of a network which is being merged into ours.
+pub(crate) const OLD_ASN: u32 = 64_999;
 /// The first half of every [`Revision::label`].
 pub(crate) const LABELS: u32 = 64_999;
 pub(crate) const SERVICE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
@@ -131,7 +133,30 @@ impl Profile {
         if let Some(send) = self.add_path {
             keys += &format!("\nadd_path = {{ receive = true, send = {send} }}");
         }
+        if let Some([no_prepend, replace_as]) = self.extras.local_as {
+            keys += &format!("\nlocal_as = {OLD_ASN}");
+            keys += &match self.role {
+                Role::External => format!("\nno_prepend = {no_prepend}\nreplace_as = {replace_as}"),
+                _ => "\ndual_as = true".to_owned(),
+            };
+        }
+        if self.extras.is_meshed {
+            keys += "\nclient_to_client = false";
+        }
         keys + &self.extras.group_keys(chain)
+    }
+
+    /// The AS that it expects in the cluster's OPEN.
+    pub(crate) fn cluster_asn(&self) -> u32 {
+        match self.role {
+            Role::External => self.extras.local_as.map_or(ASN, |_| OLD_ASN),
+            _ => self.asn,
+        }
+    }
+
+    /// `no_prepend` and `replace_as`, if it is an eBGP peer with `local_as`.
+    pub(crate) fn path_rules(&self) -> Option<[bool; 2]> {
+        self.extras.local_as.filter(|_| self.role == Role::External)
     }
 
     /// The families in which its routes have path ids.
@@ -359,7 +384,23 @@ impl Plan {
             peer.extras.prefers_ao = dice.percent(70);
             peer.extras.signs |= peer.extras.prefers_ao;
         }
+        if has(Feature::Merger) {
+            plan.draw_merger(dice);
+        }
         plan
+    }
+
+    fn draw_merger(&mut self, dice: &mut Dice) {
+        // The clients that only make classes are in the same cluster, and are not meshed.
+        let has_mesh = dice.percent(30) && !self.has_classes;
+        for peer in &mut self.peers {
+            let flags = [(); 2].map(|()| dice.percent(50));
+            peer.extras.local_as = dice.percent(70).then_some(flags);
+            peer.extras.is_meshed = has_mesh && peer.role == Role::Client;
+            if peer.extras.local_as.is_some() && peer.role != Role::External && flags[0] {
+                peer.asn = OLD_ASN;
+            }
+        }
     }
 
     fn prepare_for_bulk(&mut self) {

@@ -6,7 +6,7 @@ use reference::{
     attributes::{EXTENDED_COMMUNITIES, OPTIONAL, Other, Segment, TRANSITIVE, split_off},
 };
 
-use crate::plan::{ASN, Profile, Role, SERVICE};
+use crate::plan::{ASN, OLD_ASN, Profile, Role, SERVICE};
 
 pub(crate) const REFLECTOR: Reflector = Reflector {
     asn: ASN,
@@ -21,7 +21,12 @@ pub(crate) fn neighbour(peer: &Profile, prefix: bgp::Prefix) -> Neighbour {
             Role::NonClient => reference::Role::NonClient,
             Role::External => reference::Role::Ebgp,
         },
-        asn: peer.asn,
+        // One in the old AS is in ours (RFC 7705 section 4.2).
+        asn: if peer.role == Role::External {
+            peer.asn
+        } else {
+            ASN
+        },
         router_id: peer.address.to_bits(),
         address: peer.end(),
         reflector_is: peer.extras.cluster_is.map(|relation| match relation {
@@ -35,6 +40,27 @@ pub(crate) fn neighbour(peer: &Profile, prefix: bgp::Prefix) -> Neighbour {
         true => neighbour.for_vpn_routes(),
         false => neighbour,
     }
+}
+
+/// A route as it counts once it has come from `peer` (RFC 7705 section 3.3).
+pub(crate) fn taken_in(peer: &Profile, mut attributes: bgp::Attributes) -> reference::Attributes {
+    if let Some([false, _]) = peer.path_rules() {
+        attributes.as_path.prepend(OLD_ASN);
+    }
+    route(&attributes).expect("peers draw well-formed routes")
+}
+
+/// The reflector that `peer` sees, and a route as that one has it. Without `replace_as`, our own AS lies behind it.
+pub(crate) fn facing(
+    peer: &Profile,
+    route: &reference::Attributes,
+) -> (Reflector, reference::Attributes) {
+    let mut route = route.clone();
+    if let Some([_, false]) = peer.path_rules() {
+        route.as_path[0].members.insert(0, ASN);
+    }
+    let asn = peer.path_rules().map_or(ASN, |_| OLD_ASN);
+    (Reflector { asn, ..REFLECTOR }, route)
 }
 
 /// The same attributes, with nothing left out. Fails if they are such as no correct speaker could

@@ -25,8 +25,9 @@ fn the_first_seeds_keep_every_promise() {
 fn the_first_long_seeds_keep_every_promise() {
     for feature in Feature::value_variants() {
         let count = FIRST_LONG_SEEDS.filter(|&it| feature.is_in(it)).count();
-        let is_tried =
-            count >= 5 || SEEDS.contains(&feature.first_seed()) || *feature == Feature::Ao;
+        let is_tried = count >= 5
+            || SEEDS.contains(&feature.first_seed())
+            || feature.first_seed() > LONG_SEEDS;
         assert!(is_tried, "only {count} seeds have {feature:?}");
     }
     assert_all_pass(&FIRST_LONG_SEEDS.collect::<Vec<_>>());
@@ -39,9 +40,10 @@ fn the_first_seeds_that_change_keys_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_with_tcp_ao_keep_every_promise() {
-    let seeds = (Feature::Ao.first_seed()..).filter(|&it| Feature::Ao.is_in(it));
-    assert_all_pass(&seeds.take(4).collect::<Vec<_>>());
+fn the_first_seeds_of_later_features_keep_every_promise() {
+    let later = (Feature::value_variants().iter()).filter(|it| it.first_seed() > LONG_SEEDS);
+    let seeds = later.flat_map(|it| (it.first_seed()..).filter(|&seed| it.is_in(seed)).take(4));
+    assert_all_pass(&seeds.collect::<Vec<_>>());
 }
 
 #[test]

@@ -91,6 +91,12 @@ impl<'a> AttrView<'a> {
         targets.map(|&it| u64::from_be_bytes(it))
     }
 
+    /// The cluster that has reflected it last, whose id comes first in CLUSTER_LIST.
+    #[inline]
+    pub fn last_cluster(&self) -> Option<std::net::Ipv4Addr> {
+        words(self.value(code::CLUSTER_LIST)).next().map(Into::into)
+    }
+
     /// The TLVs of its BGP-LS attribute (RFC 9552 section 5.3).
     pub fn link_state(&self) -> &'a [u8] {
         self.value(code::LINK_STATE)

@@ -1,6 +1,7 @@
 //! Groups and peers.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use bgp::{Families, Family};
@@ -12,8 +13,8 @@ use crate::longest::Longest;
 use crate::overrides::Overrides;
 use crate::policy::{Filter, Policies, Vars};
 use crate::{
-    Group, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Verdict, default_route, location,
-    memory,
+    Group, LocalAs, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Router, Verdict,
+    default_route, location, memory,
 };
 
 const DEFAULT_HOLD_TIME_S: u16 = 90;
@@ -120,6 +121,16 @@ fn group(
             "remove it",
         )?;
     }
+    let is_meshed = written.client_to_client.as_ref().filter(|it| !***it);
+    if let Some(flag) = is_meshed {
+        require(
+            written.role == Role::Client,
+            flag,
+            "these peers are not clients",
+            "remove it",
+        )?;
+    }
+    let local_as = LocalAs::of(written, parts.router.asn)?;
     let listed_families = written.families.as_deref().cloned();
     let families = listed_families.map_or(Families::UNICAST, Families::from);
     let group = Arc::new(Group {
@@ -129,11 +140,16 @@ fn group(
         min_hold_time: *written.min_hold_time.as_deref().unwrap_or(&0),
         families,
         passive: written.passive,
-        import: policy(written.import.as_ref(), unfiltered)?
-            .behind(Filter::of(written, parts.strictness)?),
+        import: policy(written.import.as_ref(), unfiltered)?.behind(Filter::of(
+            written,
+            parts.router.asn,
+            parts.strictness,
+        )?),
         export: policy(written.export.as_ref(), unfiltered)?,
+        local_as,
+        meshed_cluster: is_meshed.map(|_| cluster_id(written, parts.router)),
         private_as: PrivateAs::of(written, peer)?,
-        default_routes: default_route::of(written, &of_default, parts.router)?,
+        default_routes: default_route::of(written, &of_default, parts.router, local_as)?,
         accept_own: written.accept_own.as_deref() == Some(&true),
         vpls_block_in_key: written.vpls_block_in_key,
         ambiguous_labels: written.ambiguous_labels,
@@ -167,6 +183,10 @@ fn group(
     Ok(group)
 }
 
+fn cluster_id(group: &file::Group, router: &Router) -> Ipv4Addr {
+    *group.cluster_id.as_deref().unwrap_or(&router.cluster_id)
+}
+
 /// Whether a group's settings come out differently for this peer, though it overrides none.
 fn depends_on_peer(group: &file::Group, peer: &file::Peer, policies: &Policies) -> Checked<bool> {
     let of_default = group.default_originate.iter().flat_map(|it| &it.policy);
@@ -184,7 +204,7 @@ pub(super) fn peers(
     for (name, written) in &file.group {
         groups.insert(name.as_str(), (written, group(name, written, None, parts)?));
     }
-    let mut peers = Longest::default();
+    let (mut peers, mut clusters) = (Longest::default(), BTreeMap::new());
     for (number, written) in file.peer.iter().enumerate() {
         let address = &written.address;
         let range = range(address, address)?;
@@ -207,6 +227,21 @@ pub(super) fn peers(
             .map_err(|mistake| mistake.for_peer(address))?,
             false => shared,
         };
+        // A route says only which cluster it came from.
+        if group.role == Role::Client {
+            let id = cluster_id(own.as_ref().unwrap_or(inherited), router);
+            let (first, meshed) = *clusters
+                .entry(id)
+                .or_insert((address, group.meshed_cluster));
+            if meshed != group.meshed_cluster {
+                let problem = format!(
+                    "this client has the cluster id of {}, but another `client_to_client`",
+                    **first
+                );
+                let remedy = "give the clients that are fully meshed a `cluster_id` of their own";
+                return Err(address.mistake(problem, remedy));
+            }
+        }
         if let Some(limit) = &written.max_sessions {
             let remedy = "raise it, or leave it out";
             require(**limit > 0, limit, "this allows no session at all", remedy)?;
@@ -214,7 +249,7 @@ pub(super) fn peers(
         let peer = Peer {
             range,
             max_sessions: *(written.max_sessions.as_deref()).unwrap_or(&DEFAULT_MAX_SESSIONS),
-            asn: expected_as(written, group.role, router.asn)?,
+            asn: expected_as(written, &group)?,
             group,
             description: written.description.clone(),
         };
@@ -224,11 +259,15 @@ pub(super) fn peers(
     Ok(peers)
 }
 
-fn expected_as(peer: &file::Peer, role: Role, ours: u32) -> Checked<Option<u32>> {
+fn expected_as(peer: &file::Peer, group: &Group) -> Checked<Option<u32>> {
+    let (role, ours) = (group.role, group.local_as.in_open[1]);
     let Some(asn) = &peer.asn else {
         return Ok(None);
     };
-    match (role == Role::Ebgp, as_number(asn)? == ours) {
+    match (
+        role == Role::Ebgp,
+        group.local_as.answers_to(as_number(asn)?),
+    ) {
         (true, false) => Ok(Some(**asn)),
         (false, true) => Ok(None),
         (true, true) => Err(asn.mistake(
@@ -237,7 +276,7 @@ fn expected_as(peer: &file::Peer, role: Role, ours: u32) -> Checked<Option<u32>>
         )),
         (false, false) => Err(asn.mistake(
             format!("a {role} must be in our own AS, {ours}"),
-            "leave `asn` out, or use a group whose role is \"ebgp\"",
+            "leave `asn` out, set `local_as`, or use a group whose role is \"ebgp\"",
         )),
     }
 }

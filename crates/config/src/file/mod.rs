@@ -380,6 +380,14 @@ pub(crate) struct Group {
     /// The address families to offer. Default: "ipv4" and "ipv6".
     #[schemars(with = "Option<Vec<String>>", extend("items" = {"enum": Family::ALL}))]
     pub(crate) families: Option<At<Vec<Family>>>,
+    /// The AS in which we peer with them (RFC 7705). Default: the router's.
+    pub(crate) local_as: Option<At<u32>>,
+    /// eBGP: do not put `local_as` in front of the paths that they send. Default: false.
+    pub(crate) no_prepend: Option<At<bool>>,
+    /// eBGP: put only `local_as` in front of the paths that they are sent, without the router's AS. Default: false.
+    pub(crate) replace_as: Option<At<bool>>,
+    /// iBGP: each may be in `local_as` or in the router's AS. Default: false.
+    pub(crate) dual_as: Option<At<bool>>,
     /// Only wait for peers to connect. Ranges are always passive.
     #[serde(default)]
     pub(crate) passive: bool,
@@ -404,6 +412,8 @@ pub(crate) struct Group {
     pub(crate) ambiguous_labels: bgp::AmbiguousLabels,
     /// What goes in CLUSTER_LIST of the routes from these peers. Default: the router's.
     pub(crate) cluster_id: Option<At<Ipv4Addr>>,
+    /// Reflect routes between the clients that have this `cluster_id`. Turn it off if those are fully meshed. Default: true.
+    pub(crate) client_to_client: Option<At<bool>>,
     /// What becomes of private AS numbers in the paths that eBGP peers are sent. Default: "keep".
     pub(crate) remove_private_as: Option<At<Removal>>,
     /// Send these peers a default route of our own.

@@ -9,12 +9,14 @@ use super::term::first_as;
 use crate::Role;
 use crate::check::{Checked, require};
 use crate::file::{self, At};
+use crate::local_as::Inbound;
 
 /// The checks of one group. The default one lets everything through.
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Filter {
     pub(super) allowas_in: u8,
     pub(super) cluster_id: Option<Ipv4Addr>,
+    pub(super) local_as: Option<Inbound>,
     enforce_first_as: bool,
     withdraw: Vec<u8>,
     discard: Vec<u8>,
@@ -25,7 +27,7 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn of(group: &file::Group, strictness: Strictness) -> Checked<Filter> {
+    pub(crate) fn of(group: &file::Group, asn: u32, strictness: Strictness) -> Checked<Filter> {
         let (written, external) = (&group.attributes, group.role == Role::Ebgp);
         if let Some(enforce) = &group.enforce_first_as {
             let problem = "only an eBGP peer puts its AS in front of the path";
@@ -54,6 +56,7 @@ impl Filter {
             withdraw: strictness.matchable(&written.withdraw)?,
             allowas_in: *group.allowas_in.as_deref().unwrap_or(&0),
             cluster_id: group.cluster_id.as_deref().copied(),
+            local_as: Inbound::of(group, asn),
             discard,
             internal: Vec::from_iter(bgp::INTERNAL_ATTRIBUTES.into_iter().filter(is_stopped)),
             discard_internal_communities: is_stopped(&EXTENDED_COMMUNITIES),

@@ -161,6 +161,20 @@ impl Policy {
         self.filter.allowas_in.into()
     }
 
+    /// The other AS that counts as our own in the paths from a group's eBGP peers.
+    #[inline]
+    pub fn local_as(&self) -> Option<u32> {
+        Some(self.filter.local_as?.asn)
+    }
+
+    /// Makes a path as it came into the one that a group's import policy sees (RFC 7705 section 3.3).
+    #[inline]
+    pub fn prepend_local_as(&self, path: &mut bgp::AsPath) {
+        if let Some(local) = self.filter.local_as.filter(|it| it.prepends) {
+            path.prepend(local.asn);
+        }
+    }
+
     /// The cluster id for the routes that a group's import policy lets in, if not the router's.
     #[inline]
     pub fn cluster_id(&self) -> Option<Ipv4Addr> {
@@ -181,7 +195,10 @@ impl Policy {
                 .iter()
                 .filter(move |it| it.verdict.is_some() == is_last)
         };
-        terms(false).map(added).sum::<usize>() + terms(true).map(added).max().unwrap_or(0)
+        let local_as = 4 * usize::from(self.filter.local_as.is_some());
+        terms(false).map(added).sum::<usize>()
+            + terms(true).map(added).max().unwrap_or(0)
+            + local_as
     }
 
     /// The policy that gives every route this verdict.

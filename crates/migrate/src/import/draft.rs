@@ -19,8 +19,6 @@ pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus als
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
 pub(super) const NO_INSTANCES: &str =
     "Stratus has no VRFs, views or logical systems, so all of this instance is left out";
-pub(super) const ONE_AS: &str =
-    "Stratus has one AS for all peers, so this session comes up only once the peer expects that";
 pub(super) const ORIGINATES: &str =
     "Stratus originates no routes but a default; have a client announce these";
 pub(super) const DECISION: &str = "Stratus's decision process has no options, so it may choose other paths; `stratus compare` shows which";
@@ -83,6 +81,7 @@ impl Neighbor {
         });
         self.settings
             .retain(|&key, _| is_external || key != "remove_private_as");
+        (self.settings).retain(|&key, _| is_client && !is_external || key != "client_to_client");
         self.set(
             "role",
             match (is_external, is_client) {
@@ -289,6 +288,21 @@ impl Draft {
 
     pub(super) fn mark_used(&mut self, kind: &str, name: &str) {
         self.used.insert(format!("{kind} {name}"));
+    }
+
+    /// Stratus takes `client_to_client` only for all clients of a cluster.
+    pub(super) fn note_partial_meshes(&mut self, neighbors: &[Neighbor]) {
+        let mut clusters = BTreeMap::new();
+        for it in neighbors
+            .iter()
+            .filter(|it| it.settings["role"] == "client".into())
+        {
+            let is_meshed = it.settings.contains_key("client_to_client");
+            let id = it.settings.get("cluster_id").and_then(Value::as_str);
+            if *clusters.entry(id).or_insert(is_meshed) != is_meshed {
+                self.note_peer(it, "only some clients of its cluster are fully meshed; give those a `cluster_id` of their own");
+            }
+        }
     }
 
     pub(super) fn note_unused(&mut self) {

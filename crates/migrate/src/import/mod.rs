@@ -12,6 +12,7 @@ mod draft;
 mod frr;
 mod junos;
 mod key_chain;
+mod local_as;
 mod note;
 mod policy;
 mod tokens;

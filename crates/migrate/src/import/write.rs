@@ -51,6 +51,7 @@ pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(St
             String::from_iter(reasons)
         );
     }
+    draft.note_partial_meshes(&neighbors);
     draft.note_unused();
     let mut text = HEADING.to_owned();
     if !draft.notes.is_empty() {

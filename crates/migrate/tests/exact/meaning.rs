@@ -12,7 +12,7 @@ fn whatever_changes_the_routes_the_peers_or_their_authentication_bars_the_file()
         junos("GROUP authentication-key"),
         junos("GROUP authentication-key-chain c\nGROUP authentication-algorithm ao"),
         junos("GROUP ipsec-sa s"),
-        junos("GROUP local-as 7"),
+        junos("GROUP local-as 7 loops 2"),
         junos("GROUP path-selection always-compare-med"),
         junos("GROUP family inet unicast graceful-restart long-lived restarter stale-time 9"),
         junos("set routing-options autonomous-system 65000 loops 2"),

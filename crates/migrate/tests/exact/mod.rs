@@ -2,6 +2,7 @@
 
 mod frr_order;
 mod keys;
+mod local_as;
 mod meaning;
 
 use bgp::{Families, Family};
@@ -466,14 +467,12 @@ fn an_unknown_statement_bars_the_file_unless_it_is_known_to_spare_routes() {
         frr(" neighbor 10.9.0.1 distribute-list L out", ""),
         frr(" neighbor 10.9.0.1 advertise-map A exist-map B", ""),
         frr(" no neighbor 10.9.0.1 send-community", ""),
-        frr(" no bgp client-to-client reflection", ""),
         frr("", "no ip prefix-list P seq 5 permit any"),
         bird("", "ipv4 { include \"filters.conf\"; };"),
         bird("", "ipv4; include \"filters.conf\";"),
         bird("include \"pipes.conf\";", "ipv4;"),
         bird("", "ipv4 { table few; export all; };"),
         bird("", "ipv4; default bgp_local_pref 50;"),
-        junos("GROUP no-client-reflect"),
         junos("set apply-groups elsewhere"),
         junos("GROUP family inet unicast add-path send prefix-policy p"),
         junos("set groups a protocols bgp group <*> export p\nset apply-groups a"),

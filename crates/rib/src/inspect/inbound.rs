@@ -106,7 +106,7 @@ impl Importer {
 
     /// Why it has refused a route of `source`.
     pub fn describe(&self, source: &Source, Refusal(cause): Refusal) -> String {
-        let (router, peer) = (&self.config.router, self.config.peer(source.address));
+        let peer = self.config.peer(source.address);
         let (refused, group) = match (cause, peer) {
             (Cause::Import(refused), Some(peer)) => (refused, &peer.group),
             (Cause::Quarantined, _) => {
@@ -130,11 +130,10 @@ impl Importer {
                 return "held back until the first ROAs have come (`rpki.startup_wait`)".to_owned();
             }
             Refused::Unreadable => "its attributes cannot be read".to_owned(),
-            Refused::OwnAs if group.import.allowas_in() > 0 => format!(
-                "its AS path has our own AS {} more often than `allowas_in` allows",
-                router.asn
-            ),
-            Refused::OwnAs => format!("its AS path has our own AS {}", router.asn),
+            Refused::OwnAs(asn) if group.import.allowas_in() > 0 => {
+                format!("its AS path has our own AS {asn} more often than `allowas_in` allows")
+            }
+            Refused::OwnAs(asn) => format!("its AS path has our own AS {asn}"),
             Refused::OwnRouterId => "its ORIGINATOR_ID is our own router id".to_owned(),
             Refused::OwnClusterId(id) => {
                 format!("its CLUSTER_LIST has our cluster id {id}")

@@ -18,7 +18,6 @@ pub struct Outbound {
     /// The session's peer group.
     pub group: Arc<Group>,
     dialect: Dialect,
-    asn: u32,
     /// The families in which LLGR_STALE counts.
     long_lived: bgp::Families,
     default_target: Option<Vec<u8>>,
@@ -38,6 +37,8 @@ pub enum Withheld {
     NotAskedFor,
     /// Both ends are non-clients (RFC 4456 section 6).
     NonClients,
+    /// It is from a client with which the peer is fully meshed.
+    Clients,
     /// It has this well-known community (RFC 1997, RFC 9494).
     Community(&'static str),
     /// By the term of this number.
@@ -68,7 +69,6 @@ impl Outbound {
             groups,
             group: Arc::clone(group),
             dialect,
-            asn: config.router.asn,
             long_lived: config.restart.long_lived,
         }
     }
@@ -203,6 +203,9 @@ impl Outbound {
         if (path.role, group.role) == (Role::NonClient, Role::NonClient) {
             return Some(Withheld::NonClients);
         }
+        if (group.meshed_cluster_in(key.family())).is_some_and(|it| path.is_of_client_in(it)) {
+            return Some(Withheld::Clients);
+        }
         let forbidding = attrs.communities.iter().find_map(|&it| match it {
             NO_ADVERTISE => Some("NO_ADVERTISE"),
             bgp::LLGR_STALE
@@ -223,12 +226,20 @@ impl Outbound {
             matched(term);
         };
         let to = destination(key);
-        let (verdict, _) = (group.export).trace(known, to, path.source, &mut attrs, self.asn, note);
+        let (verdict, _) = (group.export).trace(
+            known,
+            to,
+            path.source,
+            &mut attrs,
+            group.local_as.in_paths,
+            note,
+        );
         if verdict == Verdict::Reject {
             return Some(Withheld::Policy(last_term));
         }
         let role = (group.local_role).filter(|_| bgp::Relation::applies_to(key.family()));
-        (role.is_some_and(|it| !it.release(&mut attrs, self.asn))).then_some(Withheld::Leak)
+        (role.is_some_and(|it| !it.release(&mut attrs, group.local_as.of_session())))
+            .then_some(Withheld::Leak)
     }
 
     /// Why it has withheld a path.
@@ -251,6 +262,9 @@ impl Outbound {
             Withheld::NonClients => {
                 "a non-client's routes are not reflected to other non-clients".to_owned()
             }
+            Withheld::Clients => format!(
+                "it is from a client with the same cluster id (`client_to_client` of group {name})"
+            ),
             Withheld::Community(community) => format!("it has the community {community}"),
             Withheld::Policy(term) => {
                 format!("refused on export by {}", export.describe_term(term))

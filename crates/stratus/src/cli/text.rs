@@ -400,6 +400,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         row!["Up", or_dash(session.uptime_s.map(duration))],
         row!["Moves", session.moves],
         row!["AS", or_dash(session.asn)],
+        row!["Local AS", or_dash(session.conduct.local_as)],
         row!["Router id", or_dash(session.router_id)],
         row!["Hold time", or_dash(session.hold_time_s)],
         row!["Signed with", or_dash(session.key.as_ref())],

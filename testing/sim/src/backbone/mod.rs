@@ -49,6 +49,10 @@ pub(crate) struct Extras {
     pub(crate) plain_next_hops: bool,
     /// The cluster waits only [`SEND_HOLD_TIME`] for it to read.
     pub(crate) must_read: bool,
+    /// The cluster has `local_as` for it: with `dual_as` in iBGP, and with `no_prepend` and `replace_as` as given here in eBGP.
+    pub(crate) local_as: Option<[bool; 2]>,
+    /// It is sent no route of another client.
+    pub(crate) is_meshed: bool,
     /// It speaks VPNv4 and EVPN.
     pub(crate) vpn: bool,
     /// Its routes have route targets.

@@ -96,7 +96,9 @@ impl Hidden {
         let merit = |version: Version, preference: u32| {
             let attributes = &ledger[version].attributes;
             let preference = Reverse(attributes.local_pref.unwrap_or(preference));
-            let length = attributes.as_path.asns().count();
+            let length: usize = (ledger[version].route.as_path.iter())
+                .map(|it| it.members.len())
+                .sum();
             (preference, length, attributes.origin as u8)
         };
         let may_be_bare = |at: Time| {

@@ -67,6 +67,7 @@ impl Order {
             && peer.sieve == Sieve::Nothing
             && peer.extras.memberships.is_none()
             && !peer.extras.plain_next_hops
+            && !peer.extras.is_meshed
             && peer.extras.vpn == self.peers[0].extras.vpn
             && (extended(peer) || !sources.any(extended))
     }

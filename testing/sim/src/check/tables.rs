@@ -13,13 +13,14 @@ use crate::{
     ledger::{Announcement, Ledger},
     peer::{Peer, paths_to},
     plan::{LOCATIONS, Profile, Revision},
-    reflector::{self, REFLECTOR, neighbour},
+    reflector::{self, neighbour},
 };
 
 /// Whether `peer` is sent a path, if that is among the chosen ones.
 pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, peer: usize) -> bool {
     let (from, to) = (&peers[path.source], &peers[peer]);
     path.source != peer
+        && !(from.extras.is_meshed && to.extras.is_meshed)
         && Audience::of(&neighbour(to, prefix))
             .takes(Barred::of(&path.route, &neighbour(from, prefix)))
         && !to.sieve.catches(prefix, &path.attributes)
@@ -67,7 +68,8 @@ fn expected(
     let form = Audience::of(&neighbour(to, prefix)).form();
     (chosen.filter(|(path, ..)| is_sent(peers, path, prefix, peer)))
         .map(|(path, from, preference)| {
-            let mut route = REFLECTOR.export(&path.route, from, *preference, form);
+            let (reflector, route) = reflector::facing(to, &path.route);
+            let mut route = reflector.export(&route, from, *preference, form);
             route
                 .communities
                 .extend(revision.mark.into_iter().chain(to.mark));

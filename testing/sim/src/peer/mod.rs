@@ -195,7 +195,8 @@ impl Peer {
         prefixes: &[Prefix],
         at: &mut Surroundings,
     ) {
-        let version = (at.checks.ledger).add(self.number, path_id, at.now, attributes);
+        let version =
+            (at.checks.ledger).add((self.number, &self.profile), path_id, at.now, attributes);
         self.send_version(version, prefixes, at);
     }
 
@@ -500,6 +501,13 @@ impl Peer {
                     return Ok(Err(notification.to_string()));
                 }
                 (Message::Open(open), Phase::Handshake | Phase::OpenSent) => {
+                    let asn = self.profile.cluster_asn();
+                    require!(
+                        open.asn == asn,
+                        "P1",
+                        "p{number} expects AS {asn}, not {}",
+                        open.asn
+                    );
                     let _ = self.keep_alive(at.now);
                     self.confirm();
                     self.take_offer(open.capabilities.graceful_restart, at)?;

@@ -11,9 +11,10 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS,
+    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor,
     ORIGINATES, range,
 };
+use super::local_as::LocalAs;
 use super::note::{LOGGED_LIMIT, OWN_BFD};
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
@@ -371,11 +372,10 @@ impl<'a> Reader<'a> {
             self.draft.set_cluster_id(neighbor, &id.to_string());
         }
         neighbor.set_role(is_external, session.is_client);
-        if session
-            .local_asn
-            .is_some_and(|it| Some(it) != self.draft.asn)
-        {
-            self.draft.note(neighbor.line, session.name, ONE_AS);
+        if !is_external && !session.is_client && session.local_asn != self.draft.asn {
+            let reason =
+                "BIRD passes routes between non-clients of different ASes, and Stratus does not";
+            self.draft.note(neighbor.line, session.name, reason);
         }
         let (mut limits, mut chains) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
         for (&family, options) in &session.channels {
@@ -441,6 +441,14 @@ impl<'a> Reader<'a> {
             implicit::note_next_hops(neighbor, &each, &mut self.draft);
             self.draft.set_chain(neighbor, key, each);
         }
+        // Each protocol of BIRD knows only its own AS.
+        let local_as = LocalAs {
+            asn: session.local_asn,
+            no_prepend: true,
+            replace_as: true,
+            dual_as: false,
+        };
+        local_as.apply(neighbor, &mut self.draft);
         self.draft.add(session.neighbor);
     }
 

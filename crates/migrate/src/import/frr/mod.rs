@@ -10,9 +10,10 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES,
-    USUAL_RESTART_TIME, as_number, identifier, range,
+    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ORIGINATES, USUAL_RESTART_TIME,
+    as_number, identifier, range,
 };
+use super::local_as::LocalAs;
 use super::note::{NO_REMOTE_AS, OWN_BFD};
 use super::policy::{Action, Term};
 use super::unknown::LATE_DEFAULT;
@@ -61,6 +62,7 @@ struct Global {
     enforces_first_as: bool,
     edits_reflected_routes: bool,
     helps_restarts: bool,
+    reflects_between_clients: bool,
     /// It asks its neighbors to keep its own routes, for `restart_time`.
     restarts: bool,
     restart_time: u32,
@@ -81,6 +83,7 @@ struct Session<'a> {
     neighbor: Neighbor,
     has_asn: bool,
     is_external: bool,
+    local_as: LocalAs,
     channels: BTreeMap<Family, Channel<'a>>,
 }
 
@@ -118,6 +121,10 @@ pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
         {
             session.statement(line, &mut draft);
         }
+        session.is_external &= session
+            .neighbor
+            .asn
+            .is_none_or(|it| Some(it) != session.local_as.asn.or(draft.asn));
         draft.mark_used("peer-group", group.unwrap_or_default());
         match session.has_asn {
             true => sessions.push(session),
@@ -185,6 +192,7 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
         enforces_first_as: false,
         edits_reflected_routes: false,
         helps_restarts: true,
+        reflects_between_clients: true,
         restarts: false,
         restart_time: USUAL_RESTART_TIME,
     };
@@ -220,6 +228,7 @@ fn global(lines: &[Line], draft: &mut Draft) -> Global {
             }
             ["bgp", "ebgp-requires-policy"] => global.requires_policy = is_on,
             ["bgp", "enforce-first-as"] => global.enforces_first_as = is_on,
+            ["bgp", "client-to-client", "reflection"] => global.reflects_between_clients = is_on,
             ["bgp", "graceful-restart"] => global.restarts = is_on,
             ["bgp", "graceful-restart", "restart-time", time] if let Ok(time) = time.parse() => {
                 global.restart_time = time
@@ -256,6 +265,9 @@ impl<'a> Session<'a> {
         neighbor.set("graceful_restart", global.helps_restarts);
         (neighbor.restarts, neighbor.restart_time) = (global.restarts, global.restart_time);
         neighbor.set("enforce_first_as", global.enforces_first_as);
+        if !global.reflects_between_clients {
+            neighbor.set("client_to_client", false);
+        }
         let ipv4 = Channel {
             is_active: global.activates_ipv4.then_some(true),
             ..Channel::default()
@@ -264,6 +276,7 @@ impl<'a> Session<'a> {
             neighbor,
             has_asn: false,
             is_external: false,
+            local_as: LocalAs::default(),
             channels: BTreeMap::from([(Family::Ipv4, ipv4)]),
         }
     }
@@ -306,12 +319,23 @@ impl<'a> Session<'a> {
                 }
             }
             ["weight", _] => line.note(draft, DECISION),
-            ["local-as", ..] => line.note(draft, ONE_AS),
+            ["local-as", asn, ref options @ ..]
+                if as_number(asn).is_some()
+                    && ["no-prepend", "replace-as", "dual-as"].starts_with(options) =>
+            {
+                let [no_prepend, replace_as, dual_as] = [0, 1, 2].map(|at| at < options.len());
+                self.local_as = LocalAs {
+                    asn: as_number(asn),
+                    no_prepend,
+                    replace_as,
+                    dual_as,
+                };
+            }
             ["remote-as", asn]
                 if as_number(asn).is_some() || ["internal", "external"].contains(&asn) =>
             {
                 (self.neighbor.asn, self.has_asn) = (as_number(asn), true);
-                self.is_external = asn != "internal" && self.neighbor.asn != draft.asn;
+                self.is_external = asn != "internal";
             }
             ["update-source", address] if let Ok(address) = address.parse() => {
                 draft.addresses.push((address, line.number))
@@ -372,6 +396,7 @@ impl<'a> Session<'a> {
             }
             draft.set_chain(neighbor, key, each);
         }
+        self.local_as.apply(neighbor, draft);
         draft.add(self.neighbor);
     }
 }

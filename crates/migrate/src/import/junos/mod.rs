@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bgp::Family;
 
 use super::draft::{
-    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, NO_INSTANCES, Neighbor, ONE_AS, as_number, range,
+    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, NO_INSTANCES, Neighbor, as_number, range,
 };
+use super::local_as::{LocalAs, has_term};
 use super::note::{GROUP_IS_LISTED, LOGGED_LIMIT, NOT_BGP, OWN_BFD};
 use super::policy::{Action, Term};
 use super::unknown::{self, NO_GROUPS, OTHER_AUTHENTICATION, UNKNOWN};
@@ -52,6 +53,7 @@ struct Session<'a> {
     neighbor: Neighbor,
     is_external: Option<bool>,
     is_client: bool,
+    local_as: LocalAs,
     has_ao: bool,
     /// The line that names its chain.
     key_chain: Option<(&'a Line<'a>, &'a str)>,
@@ -215,6 +217,7 @@ impl<'a> Session<'a> {
             neighbor,
             is_external: None,
             is_client: false,
+            local_as: LocalAs::default(),
             has_ao: false,
             key_chain: None,
             families: BTreeMap::from([(own, None)]),
@@ -232,6 +235,9 @@ impl<'a> Session<'a> {
         self.chains.retain(|key, _| !has(key));
         self.has_ao &= !has("authentication-algorithm");
         self.key_chain.take_if(|_| has("authentication-key"));
+        if has("local-as") {
+            self.local_as = LocalAs::default();
+        }
         if has("family") {
             self.families.clear();
             self.neighbor.sent_paths.clear();
@@ -280,7 +286,6 @@ impl<'a> Session<'a> {
                     self.neighbor.set("bfd.enabled", true);
                     OWN_BFD
                 }
-                ["local-as", ..] => ONE_AS,
                 _ => unknown::reason(words, HARMLESS),
             };
             draft.note(line.number, &line.words[2..].join(" "), reason);
@@ -358,7 +363,17 @@ impl<'a> Session<'a> {
                 let reason = "Junos also removes the private numbers before the first public one; Stratus now leaves such paths alone, or removes all with \"all\"";
                 draft.note(line, "remove-private", reason);
             }
-            ["local-as", asn] if as_number(asn) == draft.asn => {}
+            ["local-as", ref options @ ..] => {
+                for &word in options {
+                    match word {
+                        "private" => self.local_as.no_prepend = true,
+                        "no-prepend-global-as" => self.local_as.replace_as = true,
+                        "alias" => self.local_as.dual_as = true,
+                        number => self.local_as.asn = Some(as_number(number)?),
+                    }
+                }
+            }
+            ["no-client-reflect"] => neighbor.set("client_to_client", false),
             [first, ..] => NEEDLESS.contains(&first).then_some(())?,
         }
         Some(())
@@ -384,8 +399,9 @@ impl<'a> Session<'a> {
 
     fn finish(mut self, options: &Options<'a>, draft: &mut Draft) {
         let neighbor = &mut self.neighbor;
+        let own_asn = self.local_as.asn.or(draft.asn);
         let is_external =
-            (self.is_external).unwrap_or(neighbor.asn.is_some_and(|it| Some(it) != draft.asn));
+            (self.is_external).unwrap_or(neighbor.asn.is_some_and(|it| Some(it) != own_asn));
         neighbor.set_role(is_external, self.is_client);
         draft.set_families(neighbor, &self.families);
         for key in ["import", "export"] {
@@ -404,6 +420,18 @@ impl<'a> Session<'a> {
             chain.push(draft.constant(Action::Accept));
             let each = self.families.keys().map(|&family| (family, chain.clone()));
             draft.set_chain(neighbor, key, each.collect());
+        }
+        self.local_as.apply(neighbor, draft);
+        let reads_path = |it: &Term| {
+            it.condition
+                .reads(&|key| key.starts_with("as_path") || key == "first_as")
+        };
+        if is_external
+            && own_asn != draft.asn
+            && !self.local_as.no_prepend
+            && has_term(neighbor, "import", draft, reads_path)
+        {
+            draft.note_peer(neighbor, "its import policy tests the AS path, and in Stratus that begins with `local_as`; check it");
         }
         draft.add(self.neighbor);
     }

@@ -20,6 +20,7 @@ pub(super) fn conduct(replica: &Replica, fsm: &Fsm, peer: Option<&Peer>) -> Cond
         bfd_ttl: (replica.bfd.as_ref().map(|it| it.theirs.ttl)).filter(|_| fsm.has_connection()),
         key_id: (replica.origin.key.as_ref()).and_then(|key| peer?.group.keys.as_ref()?.id_of(key)),
         peer_key_id: None,
+        local_as: Some(replica.origin.open.asn),
         stalled_s: stalled_s(replica),
         long_lived: offer.unwrap_or_default().families(),
     }
@@ -64,10 +65,11 @@ impl Replica {
 /// The Cease for a session that `config` would not have opened as it is.
 pub(super) fn outdated_by(config: &Config, replica: &Replica) -> Option<Notification> {
     let address = replica.peer();
-    let has_key = |it: &Peer| it.group.accepts_key(replica.origin.key.as_ref());
+    let (key, asn) = (replica.origin.key.as_ref(), replica.origin.open.asn);
+    let is_allowed = |it: &Peer| it.group.accepts_key(key) && it.group.local_as.answers_to(asn);
     match config.session_fingerprint(address) {
         Some(terms)
-            if terms == replica.origin.terms && config.peer(address).is_some_and(has_key) =>
+            if terms == replica.origin.terms && config.peer(address).is_some_and(is_allowed) =>
         {
             None
         }
@@ -95,7 +97,7 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
             hold_down(at, unfit.to_string())
         }
         Some(Unfit::Ttl) => end_as_too_far(at.fsm),
-        Some(unfit @ (Unfit::LongLived | Unfit::BfdTtl)) => {
+        Some(unfit @ (Unfit::LongLived | Unfit::BfdTtl | Unfit::LocalAs)) => {
             let cease = Notification::cease(Cease::ConfigurationChange);
             at.fsm.notify(&cease, Some(&unfit.to_string()));
         }

@@ -7,10 +7,20 @@ use config::{Config, Group, Peer, Role};
 
 pub(super) fn our_open(config: &Config, group: &Group, restarting: bool) -> Open {
     Open {
-        asn: config.router.asn,
+        asn: group.local_as.in_open[0],
         hold_time: group.hold_time,
         router_id: config.router.router_id,
         capabilities: capabilities(group, restarting),
+    }
+}
+
+/// Our OPEN if it has yet to be sent. RFC 7705 section 4.2 would try one AS and then the other, each on a
+/// connection of its own, but an iBGP peer's OPEN tells which it needs.
+pub(super) fn answer(planned: &Open, theirs: &Open, peer: &Peer) -> Open {
+    let fits = peer.group.role != Role::Ebgp && peer.group.local_as.answers_to(theirs.asn);
+    Open {
+        asn: if fits { theirs.asn } else { planned.asn },
+        ..planned.clone()
     }
 }
 
@@ -20,7 +30,8 @@ pub fn dialect_on_return(config: &Config, peer: IpAddr, open: &[u8]) -> Option<D
     let Message::Open(theirs) = decoder.decode(open, &Dialect::default()).ok()? else {
         return None;
     };
-    let agreed = negotiate(&our_open(config, &peer.group, false), &theirs, peer);
+    let ours = answer(&our_open(config, &peer.group, false), &theirs, peer);
+    let agreed = negotiate(&ours, &theirs, peer);
     Some(agreed.ok()?.dialect)
 }
 
@@ -77,8 +88,11 @@ fn remedy(refusal: &Notification, ours: &Open, theirs: &Open, peer: &Peer) -> St
             }
             (role, _) => format!(
                 "its AS is {asn} and ours is {}, but {group} has role \"{role}\"; \
-                 move it to another group, or change its AS",
-                ours.asn
+                 move it to another group, change its AS, or set `local_as`",
+                match peer.group.local_as.in_open {
+                    [first, second] if first != second => format!("{first} or {second}"),
+                    _ => ours.asn.to_string(),
+                }
             ),
         }
     } else if refusal.is(OpenError::Identifier) {

@@ -45,6 +45,12 @@ impl UpdateGroup {
         if path.role == Role::NonClient && self.role == Role::NonClient {
             return None;
         }
+        if self
+            .meshed_cluster
+            .is_some_and(|it| path.is_of_client_in(it))
+        {
+            return None;
+        }
         if (self.filter.as_ref()).is_some_and(|it| !it.passes(path.attrs)) {
             return None;
         }
@@ -92,7 +98,9 @@ impl UpdateGroup {
         path: &Path<'_>,
         attrs: &mut Attributes,
     ) -> bool {
-        self.policy.run(to, path.source, attrs, self.asn) == Verdict::Accept
+        self.policy
+            .run(to, path.source, attrs, self.local_as.in_paths)
+            == Verdict::Accept
     }
 
     pub(super) fn rewrite(
@@ -107,11 +115,11 @@ impl UpdateGroup {
         let private_as = self.private_as.map(|it| (it, attrs.as_path.asns().count()));
         // The policy must see what it sees in `accepts`, by which groups are found to be alike.
         let (verdict, mut has_set) =
-            (self.policy).run_noting_edits(to, path.source, attrs, self.asn);
+            (self.policy).run_noting_edits(to, path.source, attrs, self.local_as.in_paths);
         if verdict == Verdict::Reject {
             return None;
         }
-        if (self.local_role).is_some_and(|role| !role.release(attrs, self.asn)) {
+        if (self.local_role).is_some_and(|role| !role.release(attrs, self.local_as.of_session())) {
             return None;
         }
         if is_stale {
@@ -127,9 +135,9 @@ impl UpdateGroup {
         if external {
             if let Some((rule, hops_before)) = private_as {
                 let prepended = attrs.as_path.asns().count() - hops_before;
-                rule.apply(&mut attrs.as_path, prepended, self.asn);
+                rule.apply(&mut attrs.as_path, prepended, self.local_as.in_paths);
             }
-            attrs.as_path.prepend(self.asn);
+            self.local_as.prepend_to(&mut attrs.as_path);
             // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
             attrs.med = attrs.med.filter(|_| has_set.med);
             attrs.local_pref = None;

@@ -265,6 +265,7 @@ fn cause_of(withheld: Withheld) -> Cause {
         Withheld::TooLong | Withheld::Labels => Cause::TooLong,
         Withheld::Policy(_)
         | Withheld::Leak
+        | Withheld::Clients
         | Withheld::OwnDefault
         | Withheld::DefaultTarget
         | Withheld::Other => Cause::RefusedOnExport,
