@@ -11,8 +11,10 @@ mod listings;
 mod loss_guard;
 mod peer_edits;
 mod room;
+mod route_history;
 mod showing;
 mod stories;
+mod tokens;
 mod upgrade;
 mod waiting;
 
