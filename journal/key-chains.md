@@ -1,6 +1,6 @@
 # How does a live session change its key?
 
-A new `password` reset a whole group at once, and a peer that changed first was locked out. TCP-AO is to follow on the same configuration and journal.
+A new `password` reset a whole group at once, and a peer that changed first was locked out.
 
 A TCP-MD5 signature names no key. A peer that has changed its key drops our segments without a word, and a quiet one then looks like a dead path.
 A signature is no byte of the stream, so signing a retransmission with another key keeps I2.
@@ -33,15 +33,4 @@ Owners report the key's id, and no hash of the secret, which a reader of the API
 
 The hand-over carries the key in use in the field that it always had. 4833e38c cannot read a chain, so going back takes a `password` first.
 
-## Where TCP-AO goes
-
-| state | where |
-| --- | --- |
-| Algorithm, SendID and RecvID, and whether options are covered | Further keys of `key.ID`, whose id is the default for both. They make a second variant of `config::Key`. |
-| Current key | `Origin.key` and `Record::Key`, as now. A segment's RNextKeyID takes the place of its signature's evidence. |
-| Our RNextKeyID | `preferred`. |
-| Both ISNs; the sequence number extension | `Opened`; it follows from the 64-bit offsets. Traffic keys are derived again. |
-| The hand-over | A new field, with a name in `requires`. |
-
-Still to change are the sending path, which takes a bare secret, and ingress nodes, which verify resets from the configuration alone.
-In an earlier measurement a full segment took 936 ns with HMAC-SHA-1, 982 with HMAC-SHA-256 and 2,102 with AES-128-CMAC, against 384 for MD5 in lanes and 2,831 without. `ring`'s HMAC-SHA-1 took 3,934.
+[TCP-AO](tcp-ao.md) uses the same chains and the same record.

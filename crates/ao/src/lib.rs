@@ -3,10 +3,13 @@
 //! Nothing here is state. A traffic key follows from a master key and a connection's ends and ISNs, and
 //! the sequence number extension from a stream offset. So whatever can take a connection over can sign for it.
 
+mod cmac_lanes;
+
 use std::net::{IpAddr, SocketAddr};
 
 use aes::Aes128Enc;
 use cmac::Cmac;
+use hmac::digest::{Output, common::InnerInit};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha1::Sha1;
@@ -85,18 +88,19 @@ impl MasterKey {
     /// The key for segments from `src` to `dst`, whose ISNs these are. A SYN without an ACK
     /// has zero for the second (RFC 5925, section 5.2).
     pub fn traffic_key(&self, src: SocketAddr, dst: SocketAddr, isns: [u32; 2]) -> TrafficKey {
+        let context = (src, dst, isns);
         TrafficKey(match self.algorithm {
-            Algorithm::HmacSha1 => Keyed::Sha1(derive(&self.secret, src, dst, isns)),
+            Algorithm::HmacSha1 => Keyed::Sha1(keyed(&derive::<Hmac<Sha1>>(&self.secret, context))),
             Algorithm::HmacSha256 | Algorithm::ShortHmacSha256 => {
-                Keyed::Sha256(derive(&self.secret, src, dst, isns))
+                Keyed::Sha256(keyed(&derive::<Hmac<Sha256>>(&self.secret, context)))
             }
-            Algorithm::AesCmac if self.secret.len() == 16 => {
-                Keyed::Aes(derive(&self.secret, src, dst, isns))
-            }
-            // RFC 5926, section 3.1.1.2.
             Algorithm::AesCmac => {
-                let extractor = keyed::<Cmac<Aes128Enc>>(&[0; 16]).chain_update(&self.secret);
-                Keyed::Aes(derive(&extractor.finalize().into_bytes(), src, dst, isns))
+                // RFC 5926, section 3.1.1.2.
+                let master = self.secret[..].try_into().unwrap_or_else(|_| {
+                    let extractor = keyed::<Cmac<Aes128Enc>>(&[0; 16]).chain_update(&self.secret);
+                    extractor.finalize().into_bytes().0
+                });
+                Keyed::Aes(keyed(&derive::<Cmac<Aes128Enc>>(&master, context)))
             }
         })
     }
@@ -107,7 +111,10 @@ fn keyed<M: KeyInit>(key: &[u8]) -> M {
 }
 
 /// RFC 5926, section 3.1.1. Each algorithm's key is as long as its output, so one round is enough.
-fn derive<M: Mac + KeyInit>(master: &[u8], src: SocketAddr, dst: SocketAddr, isns: [u32; 2]) -> M {
+fn derive<M: Mac + KeyInit>(
+    master: &[u8],
+    (src, dst, isns): (SocketAddr, SocketAddr, [u32; 2]),
+) -> Output<M> {
     let mut kdf = keyed::<M>(master).chain_update(b"\x01TCP-AO");
     for end in [src, dst] {
         match end.ip() {
@@ -122,7 +129,7 @@ fn derive<M: Mac + KeyInit>(master: &[u8], src: SocketAddr, dst: SocketAddr, isn
     );
     kdf.update(isns.map(u32::to_be_bytes).as_flattened());
     kdf.update(&(8 * M::output_size() as u16).to_be_bytes());
-    keyed(&kdf.finalize().into_bytes())
+    kdf.finalize().into_bytes()
 }
 
 /// The key of one direction of one connection.
@@ -131,24 +138,38 @@ pub struct TrafficKey(Keyed);
 #[allow(clippy::large_enum_variant)]
 enum Keyed {
     Sha1(Hmac<Sha1>),
-    Aes(Cmac<Aes128Enc>),
+    Aes(Aes128Enc),
     Sha256(Hmac<Sha256>),
 }
 
 impl TrafficKey {
     /// The MAC of these parts. A segment carries its first [`Algorithm::mac_bytes`].
     pub fn mac(&self, parts: &[&[u8]]) -> [u8; MOST_MAC_BYTES] {
-        fn with(key: &(impl Mac + Clone), parts: &[&[u8]]) -> [u8; MOST_MAC_BYTES] {
-            let mut mac = key.clone();
+        fn with(mut mac: impl Mac, parts: &[&[u8]]) -> [u8; MOST_MAC_BYTES] {
             parts.iter().for_each(|part| mac.update(part));
             let whole = mac.finalize().into_bytes();
             *whole.first_chunk().expect("no MAC is shorter")
         }
         match &self.0 {
-            Keyed::Sha1(key) => with(key, parts),
-            Keyed::Aes(key) => with(key, parts),
-            Keyed::Sha256(key) => with(key, parts),
+            Keyed::Sha1(key) => with(key.clone(), parts),
+            Keyed::Aes(cipher) => with(Cmac::inner_init(cipher.clone()), parts),
+            Keyed::Sha256(key) => with(key.clone(), parts),
         }
+    }
+
+    /// The MAC of each text, in order. That is quicker where neighbours have one length.
+    pub fn macs(&self, texts: &[&[u8]]) -> Vec<[u8; MOST_MAC_BYTES]> {
+        let mut all = Vec::with_capacity(texts.len());
+        let runs = texts.chunk_by(|a, b| a.len() == b.len());
+        for group in runs.flat_map(|it| it.chunks(cmac_lanes::LANES)) {
+            match &self.0 {
+                Keyed::Aes(cipher) if group.len() > 1 => {
+                    all.extend(cmac_lanes::macs(cipher, group))
+                }
+                _ => all.extend(group.iter().map(|it| self.mac(&[it]))),
+            }
+        }
+        all
     }
 }
 

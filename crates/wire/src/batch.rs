@@ -12,7 +12,7 @@ use tcp::Flags;
 
 use crate::frame::Frame;
 use crate::md5_lanes::Messages;
-use crate::segment::{Head, Segments};
+use crate::segment::{Head, SIGNATURE_BYTES, Segments};
 use crate::signing::{Signing, sending_key};
 
 /// Something to send, which a [`Batch`] turns into frames.
@@ -124,8 +124,8 @@ pub struct Batch {
     frames: Vec<(Frame, Hashed)>,
     /// What TCP-MD5 covers.
     texts: Messages,
-    /// The payloads that TCP-AO covers.
-    payloads: Vec<u8>,
+    /// What TCP-AO covers.
+    ao_texts: Vec<u8>,
     /// For each text, the number of its frame and the signature's place in that frame's head.
     blanks: Vec<(usize, Range<usize>)>,
 }
@@ -134,8 +134,8 @@ pub struct Batch {
 #[derive(Debug)]
 enum Hashed {
     Nothing,
-    Text(Range<usize>),
-    Payload(Range<usize>),
+    Md5(Range<usize>),
+    Ao(Range<usize>),
 }
 
 impl Batch {
@@ -178,7 +178,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.frames.clear();
         self.texts.clear();
-        self.payloads.clear();
+        self.ao_texts.clear();
     }
 
     fn cut_for_md5(&mut self, segments: &Segments, secret: &[u8]) {
@@ -186,29 +186,46 @@ impl Batch {
             (head.signed_parts().iter()).for_each(|part| self.texts.put(part));
             let start = self.texts.bytes().len();
             payload.for_each(|part| self.texts.put(part));
-            let hashed = Hashed::Text(start..self.texts.bytes().len());
+            let hashed = Hashed::Md5(start..self.texts.bytes().len());
             self.texts.put(secret);
             self.texts.end_message();
             self.blanks
-                .push((self.frames.len(), head.signature_place()));
+                .push((self.frames.len(), head.signature_place(SIGNATURE_BYTES)));
             self.frames.push((head.frame.without_payload(), hashed));
         });
     }
 
     fn cut_for_ao(&mut self, segments: &Segments, key: &MasterKey, streams: Streams) {
-        let traffic_key = sending_key(key, streams, &segments.transmit);
-        let is_syn = segments.transmit.flags.contains(Flags::SYN);
+        let (is_syn, len) = (
+            segments.transmit.flags.contains(Flags::SYN),
+            key.algorithm.mac_bytes(),
+        );
+        let (first, mut blanks) = (self.frames.len(), Vec::with_capacity(segments.frames()));
         segments.cut(|head, seq, payload| {
-            let start = self.payloads.len();
-            payload.for_each(|part| self.payloads.extend_from_slice(part));
-            let extension = if is_syn {
-                0
-            } else {
-                streams.ours.extension(seq)
-            };
-            let frame = head.authenticated((key, &traffic_key), extension, &self.payloads[start..]);
-            (self.frames).push((frame, Hashed::Payload(start..self.payloads.len())));
+            let (texts, extension) = (
+                &mut self.ao_texts,
+                if is_syn {
+                    0
+                } else {
+                    streams.ours.extension(seq)
+                },
+            );
+            let start = texts.len();
+            texts.extend_from_slice(&head.covered(key, extension));
+            let payload_at = texts.len();
+            payload.for_each(|part| texts.extend_from_slice(part));
+            blanks.push((start..texts.len(), head.signature_place(len)));
+            (self.frames).push((
+                head.frame.without_payload(),
+                Hashed::Ao(payload_at..texts.len()),
+            ));
         });
+        let texts = Vec::from_iter(blanks.iter().map(|it| &self.ao_texts[it.0.clone()]));
+        let macs = sending_key(key, streams, &segments.transmit).macs(&texts);
+        for (((frame, _), (_, place)), mac) in self.frames[first..].iter_mut().zip(blanks).zip(macs)
+        {
+            frame.head[place].copy_from_slice(&mac[..len]);
+        }
     }
 
     /// How many frames it has.
@@ -226,8 +243,8 @@ impl Batch {
         let (frame, hashed) = &self.frames[number];
         let hashed = match hashed {
             Hashed::Nothing => &[],
-            Hashed::Text(range) => &self.texts.bytes()[range.clone()],
-            Hashed::Payload(range) => &self.payloads[range.clone()],
+            Hashed::Md5(range) => &self.texts.bytes()[range.clone()],
+            Hashed::Ao(range) => &self.ao_texts[range.clone()],
         };
         let hashed = Some(hashed).filter(|it| !it.is_empty());
         let payload = frame.payload.iter().map(|piece| &piece[..]);

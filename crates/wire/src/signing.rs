@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ao::{MOST_MAC_BYTES, MasterKey, Streams, TrafficKey};
+use ao::{MasterKey, Streams, TrafficKey};
+use smallvec::SmallVec;
 use tcp::{Flags, Transmit};
 
 use crate::frame::TCP_CHECKSUM_AT;
@@ -62,14 +63,14 @@ pub(crate) fn isns_of_syn(flags: Flags, seq: u32, ack: u32) -> Option<[u32; 2]> 
     (flags.contains(Flags::SYN)).then(|| [seq, acknowledged.unwrap_or(0)])
 }
 
-/// A traffic key is derived for each transmit, and not kept, as that costs a fifth of one full segment's MAC.
+/// A traffic key is derived for each transmit, and not kept, as that costs less than one full segment's MAC.
 pub(crate) fn sending_key(key: &MasterKey, streams: Streams, it: &Transmit) -> TrafficKey {
     let isns = isns_of_syn(it.flags, it.seq, it.ack);
     let isns = isns.unwrap_or([streams.ours.isn, streams.theirs.isn]);
     key.traffic_key(it.src, it.dst, isns)
 }
 
-/// What a MAC covers (RFC 5925, section 5.1).
+/// What a MAC covers before the payload (RFC 5925, section 5.1).
 pub(crate) struct Covered<'a> {
     pub(crate) extension: u32,
     pub(crate) pseudo_header: &'a [u8],
@@ -77,13 +78,11 @@ pub(crate) struct Covered<'a> {
     pub(crate) header: &'a [u8],
     /// Where the TCP-AO option is in that.
     pub(crate) option: Range<usize>,
-    pub(crate) payload: &'a [u8],
 }
 
 impl Covered<'_> {
-    pub(crate) fn mac(&self, key: &TrafficKey, covers_options: bool) -> [u8; MOST_MAC_BYTES] {
-        // One piece, as a MAC takes long over each.
-        let mut head = smallvec::SmallVec::<[u8; 104]>::from_slice(&self.extension.to_be_bytes());
+    pub(crate) fn bytes(&self, covers_options: bool) -> SmallVec<[u8; 104]> {
+        let mut head = SmallVec::from_slice(&self.extension.to_be_bytes());
         for part in signed_parts(self.pseudo_header, self.header) {
             head.extend_from_slice(part);
         }
@@ -94,6 +93,6 @@ impl Covered<'_> {
         let option_at = head.len() + self.option.start - options.start;
         head.extend_from_slice(&self.header[options]);
         head[option_at + AO_HEAD_BYTES..option_at + self.option.len()].fill(0);
-        key.mac(&[&head, self.payload])
+        head
     }
 }
