@@ -1,4 +1,4 @@
-# How does one cluster peer in two ASes?
+# How does one cluster peer in two ASes, and at several addresses?
 
 An acquired network's routers got "wrong AS number". Each had to change its AS first, or use eBGP. Two of the Junos designs that we read also have fully meshed clients.
 
@@ -32,6 +32,17 @@ ONLY_TO_CUSTOMER gets the AS of the session, which is what a lateral peer compar
 
 A file in which the clients of one cluster disagree is refused, as some would silently lack routes. Memberships are still reflected: a client's may hide a non-client's.
 
+## Further addresses
+
+| option | verdict |
+| --- | --- |
+| More entries in `router.addresses`, which any peer may call | Not built. Each would be a VIP with a holder, probes and failovers of its own, and an old loopback is seldom on the nodes' subnet. A router with two old reflectors would have two sessions that collide. The directory and the packet filter would need our address in each flow. |
+| **A group's `local_addresses`** | Our address follows from the peer's, so flows stay as they are. A further address goes wherever the router's own of that IP version does: the same node answers ARP, the same uplinks announce it, and the hook gets it. |
+
+An uplink announces a further address on its running session. As one of its terms, a new address would have restarted all uplinks at once.
+Nothing probes the route to a further address, so a router that lacks that route shows only in the sessions that fail to come up.
+
 ## Tests
 
 `acquired_network.py` holds the paths against FRR 8.4, which has no `local-as` for iBGP. The simulator's feature `merger` mixes all of it with its faults.
+`old_reflectors_address.py` tests further addresses, which the simulator does not have.

@@ -157,6 +157,8 @@ def story(lab, routers):
     began = time.monotonic()
     local_asns = [session(it)["conduct"]["local_as"] for it in (OUTSIDE[0], OUTSIDE[3], BIRD, IN_OUR_AS)]
     claim(local_asns == [OLD_AS, 65000, OLD_AS, 65000], f"`show peer` names {local_asns}")
+    with socket.create_connection((SERVICE, 179), 15, ("198.19.0.6", 0)) as silent:
+        claim(silent.recv(22)[18:] == struct.pack("!BBH", 1, 4, 65000), "a peer that delays its OPEN gets none")
     for address in OUTSIDE[0], BIRD, CUSTOMER:
         replace_owner_of(address)
         compare(f"after the death of the owner of {address}")

@@ -141,6 +141,8 @@ pub struct Group {
     pub import: Arc<Policy>,
     /// Applied to what they are sent.
     pub export: Arc<Policy>,
+    /// Ours towards its peers: one for each of the router's.
+    pub addresses: Vec<IpAddr>,
     /// Who we are to its peers.
     pub local_as: crate::LocalAs,
     /// Its clients are fully meshed, so they are sent no route of a client with this cluster id (RFC 4456 section 5).
@@ -202,6 +204,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// Our address towards one of its peers.
+    pub fn address_for(&self, peer: IpAddr) -> Option<IpAddr> {
+        (self.addresses.iter().copied()).find(|it| it.is_ipv4() == peer.is_ipv4())
+    }
+
     /// Adds to a session's dialect what no OPEN can say.
     pub fn complete(&self, dialect: &mut bgp::Dialect) {
         dialect.has_block_in_key = self.vpls_block_in_key;

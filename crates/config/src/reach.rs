@@ -106,7 +106,10 @@ pub(crate) fn risk(old: &Config, new: &Config, peers: IpNet) -> Option<&'static 
             "the routers must accept the nodes' new AS",
         ),
         (
-            is.mode == crate::Mode::Routed && new.router.addresses != old.router.addresses,
+            is.mode == crate::Mode::Routed
+                && (new.router.addresses != old.router.addresses
+                    || (new.service_addresses.iter())
+                        .any(|it| !old.service_addresses.contains(it))),
             "the routers must accept the new service address",
         ),
         (

@@ -1,4 +1,4 @@
-//! `local_as`, and `client_to_client`.
+//! `local_as`, `local_addresses` and `client_to_client`.
 
 use std::net::IpAddr;
 
@@ -53,6 +53,21 @@ fn only_the_loss_of_its_as_resets_a_session() {
 fn a_mistake_is_named() {
     for (group, peer, words) in [
         (
+            "role = 'client'",
+            "local_addresses = ['2001:db8::1']",
+            "no address in the IP version",
+        ),
+        (
+            "role = 'client'",
+            "local_addresses = ['127.0.0.2']",
+            "no host's address",
+        ),
+        (
+            "role = 'client'",
+            "local_addresses = ['10.0.0.1']",
+            "our own service address",
+        ),
+        (
             "role = 'ebgp', no_prepend = true",
             "",
             "there is no `local_as`",
@@ -93,4 +108,20 @@ fn a_mistake_is_named() {
         "client_to_client = false, cluster_id = '2.2.2.2'",
     )
     .unwrap();
+}
+
+#[test]
+fn a_further_address_resets_only_the_peers_that_get_it() {
+    let [old, new] =
+        ["", "local_addresses = ['2.2.2.2']"].map(|it| parse("role = 'client'", it).unwrap());
+    let resets = Config::diff(&old, &new).resets.into_iter();
+    assert!(
+        resets
+            .map(|it| format!("{} {}", it.peers, it.reason))
+            .eq(["10.0.0.2/32 our address changes"])
+    );
+    assert!(
+        new.followers_of(new.router.addresses[0])
+            .eq([IpAddr::from([2; 4])])
+    );
 }

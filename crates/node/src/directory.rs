@@ -18,7 +18,7 @@ use crate::clock::TICK;
 use crate::segments::{Refusal, Trust};
 use crate::view::View;
 
-/// One TCP connection. Our address follows from the family.
+/// One TCP connection. Our address follows from the peer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Flow {
     /// The peer's end.

@@ -69,7 +69,7 @@ impl Refusals {
         match refusal {
             Refusal::Stranger => return self.log_stranger(peer, now),
             Refusal::PeerIsFull | Refusal::Damaged | Refusal::UnknownConnection => return,
-            Refusal::RangeIsFull | Refusal::RangeTakesTooMuchMemory => {}
+            Refusal::RangeIsFull | Refusal::RangeTakesTooMuchMemory | Refusal::OtherAddress(_) => {}
             Refusal::TooFar { .. } => self.low_ttls += 1,
             Refusal::Unsigned
             | Refusal::WronglySigned
@@ -120,6 +120,9 @@ fn remedy(refusal: Refusal) -> Cow<'static, str> {
         }
         Refusal::LacksAo => {
             "it has TCP-MD5; give the peer TCP-AO, or its `key_chain` a key without an `algorithm`"
+        }
+        Refusal::OtherAddress(called) => {
+            return format!("it calls {called}; give that to its group as `local_addresses`, or remove that neighbor from the peer").into();
         }
         Refusal::UnknownKeyId(id) => {
             return format!(

@@ -90,6 +90,8 @@ pub(crate) enum Refusal {
     RangeIsFull,
     RangeTakesTooMuchMemory,
     Damaged,
+    /// It calls this service address, and its group has another.
+    OtherAddress(IpAddr),
     TooFar {
         ttl: u8,
     },
@@ -126,7 +128,7 @@ pub(crate) fn mtu_within(tcp_mss: Option<u16>, address: IpAddr, link_mtu: u16) -
 pub(crate) fn layout(mac: Mac, gateways: Vec<IpAddr>, config: &Config) -> Layout {
     Layout {
         mac,
-        addresses: config.router.addresses.clone(),
+        addresses: config.service_addresses.clone(),
         gateways,
         on_link: config.steering.on_link.clone(),
     }

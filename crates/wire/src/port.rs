@@ -30,7 +30,7 @@ const WAKE_MESSAGES: usize = 6;
 pub struct Layout {
     /// The interface's own MAC.
     pub mac: Mac,
-    /// The service addresses.
+    /// The service addresses. Probes come from the first of each IP version.
     pub addresses: Vec<IpAddr>,
     /// The next hops towards peers. In each family, the first that works is used.
     pub gateways: Vec<IpAddr>,
@@ -65,7 +65,7 @@ impl Inbound<'_> {
 pub struct Port {
     mac: Mac,
     addresses: Vec<IpAddr>,
-    /// In each IP version, the service address that was last given up. Its connections have yet to close.
+    /// In each IP version, the service addresses that were last given up. Their connections have yet to close.
     former: Vec<IpAddr>,
     neighbours: Neighbours,
     vips: Vips,
@@ -96,10 +96,9 @@ impl Port {
             self.vips = Vips::default();
             self.answers.clear();
         }
-        for &old in (self.addresses.iter()).filter(|it| !layout.addresses.contains(it)) {
-            self.former.retain(|it| it.is_ipv4() != old.is_ipv4());
-            self.former.push(old);
-        }
+        let given_up = (self.addresses.iter()).filter(|it| !layout.addresses.contains(it));
+        (self.former).retain(|it| given_up.clone().all(|old| it.is_ipv4() != old.is_ipv4()));
+        self.former.extend(given_up);
         self.former.retain(|it| !layout.addresses.contains(it));
         self.addresses = layout.addresses;
         self.neighbours.configure(&layout.gateways, layout.on_link);
@@ -310,17 +309,16 @@ impl Port {
         Some(probe::encode(self.hop_to(to), *src, dst, mtu, body))
     }
 
-    /// Appends a datagram from the service address, with the highest TTL. `ports` are ours and the peer's.
+    /// Appends a datagram with the highest TTL. Each pair has ours, and then the peer's.
     pub fn send_udp(
         &mut self,
-        dst: IpAddr,
+        [src, dst]: [IpAddr; 2],
         ports: [u16; 2],
         body: &[u8],
         out: &mut VecDeque<Outgoing>,
         now: Instant,
     ) {
-        let src = (self.addresses.iter().copied()).find(|it| it.is_ipv4() == dst.is_ipv4());
-        if let Some((src, hop)) = src.zip(self.route(dst, out, now)) {
+        if let Some(hop) = self.route(dst, out, now) {
             let (protocol, ttl) = (crate::udp::UDP, u8::MAX);
             let header = ip::Header {
                 src,

@@ -391,8 +391,8 @@ impl Plan {
     }
 
     fn draw_merger(&mut self, dice: &mut Dice) {
-        // The clients that only make classes are in the same cluster, and are not meshed.
-        let has_mesh = dice.percent(30) && !self.has_classes;
+        // The clients that only make classes are not meshed, and large tables are expected everywhere.
+        let has_mesh = dice.percent(30) && !self.has_classes && !self.has_budget;
         for peer in &mut self.peers {
             let flags = [(); 2].map(|()| dice.percent(50));
             peer.extras.local_as = dice.percent(70).then_some(flags);

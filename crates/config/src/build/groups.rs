@@ -146,6 +146,7 @@ fn group(
             parts.strictness,
         )?),
         export: policy(written.export.as_ref(), unfiltered)?,
+        addresses: parts.addresses.of_group(written)?,
         local_as,
         meshed_cluster: is_meshed.map(|_| cluster_id(written, parts.router)),
         private_as: PrivateAs::of(written, peer)?,
@@ -208,12 +209,10 @@ pub(super) fn peers(
     for (number, written) in file.peer.iter().enumerate() {
         let address = &written.address;
         let range = range(address, address)?;
-        let ours = router.address_for(range.addr()).ok_or_else(|| {
+        router.address_for(range.addr()).ok_or_else(|| {
             let problem = "there is no service address of this peer's family";
             address.mistake(problem, "add one to `addresses` in [router]")
         })?;
-        let problem = "this is our own service address";
-        require(range != ours.into(), address, problem, "give the peer's")?;
         let (name, (inherited, shared)) =
             (&written.group, resolve("group", &written.group, &groups)?);
         let own = overrides.merged(number, name)?;
@@ -255,6 +254,12 @@ pub(super) fn peers(
         };
         let new = peers.insert(range, peer);
         require(new, address, "this peer is listed twice", "keep one entry")?;
+    }
+    for written in &file.peer {
+        let (address, problem) = (&written.address, "this is our own service address");
+        let range = range(address, address)?;
+        let is_ours = parts.addresses.all.iter().any(|&it| range == it.into());
+        require(!is_ours, address, problem, "give the peer's")?;
     }
     Ok(peers)
 }

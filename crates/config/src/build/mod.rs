@@ -13,6 +13,7 @@ use std::sync::Arc;
 use crate::check::{Checked, as_number, one_of_each_family, require};
 use crate::file::{self, File};
 use crate::keys::{self, KeyChains};
+use crate::local_addresses::ServiceAddresses;
 use crate::overrides::Overrides;
 use crate::policy::{Age, Policies, Strictness};
 use crate::{Config, Footprint, Group, LocationId, Router, location, memory, timing};
@@ -31,6 +32,7 @@ struct Parts<'a> {
     key_chains: KeyChains<'a>,
     strictness: Strictness,
     router: &'a Router,
+    addresses: ServiceAddresses<'a>,
     /// Those made so far: the file's, and the copies for peers that differ.
     groups: Vec<Arc<Group>>,
 }
@@ -50,6 +52,7 @@ pub(crate) fn config(
         "use unicast addresses that are not reserved, loopback or link-local",
     )?;
     let has_roles = file.group.values().any(|it| it.local_role.is_some());
+    let (steering, nodes) = (steering(file, &router)?, nodes(file, &router)?);
     let strictness = Strictness {
         age,
         has_roles: has_roles || overrides.have("local_role"),
@@ -61,9 +64,9 @@ pub(crate) fn config(
         key_chains: keys::chains(&file.key_chain)?,
         strictness,
         router: &router,
+        addresses: ServiceAddresses::new(&router, &nodes, &steering.vips),
         groups: Vec::new(),
     };
-    let (steering, nodes) = (steering(file, &router)?, nodes(file, &router)?);
     if age == Age::New {
         nodes::require_unused_vips(file, &nodes)?;
     }
@@ -81,6 +84,7 @@ pub(crate) fn config(
             .filter(|it| it.rt_constrain.sends_memberships)
             .map(|it| (it.ranking_in(bgp::Family::RtConstrain), it.clone()))
             .collect(),
+        service_addresses: parts.addresses.all.clone(),
         steering,
         nodes,
         reflector_ids: own_ids.chain([router.cluster_id]).collect(),

@@ -384,6 +384,8 @@ pub(crate) struct Group {
     /// The address families to offer. Default: "ipv4" and "ipv6".
     #[schemars(with = "Option<Vec<String>>", extend("items" = {"enum": Family::ALL}))]
     pub(crate) families: Option<At<Vec<Family>>>,
+    /// The service addresses that they connect to, at most one of each IP version. Default: the router's.
+    pub(crate) local_addresses: Option<At<Vec<IpAddr>>>,
     /// The AS in which we peer with them (RFC 7705). Default: the router's.
     pub(crate) local_as: Option<At<u32>>,
     /// eBGP: do not put `local_as` in front of the paths that they send. Default: false.

@@ -36,6 +36,8 @@ pub(super) struct Neighbor {
     pub(super) range: IpNet,
     pub(super) group: Option<String>,
     pub(super) asn: Option<u32>,
+    /// The old reflector's address towards it, if the file says so.
+    pub(super) local_address: Option<IpAddr>,
     pub(super) description: Option<String>,
     pub(super) is_disabled: bool,
     /// It is asked to keep the reflector's routes, for `restart_time`. By default a router only helps.
@@ -58,6 +60,7 @@ impl Neighbor {
             range: range.trunc(),
             group,
             asn: None,
+            local_address: None,
             description: None,
             is_disabled: false,
             restarts: false,
@@ -180,8 +183,6 @@ pub(super) struct Draft {
     pub(super) asn: Option<u32>,
     pub(super) router_id: Option<Ipv4Addr>,
     cluster_id: Option<Ipv4Addr>,
-    /// Those from which it peers, each with a line that says so.
-    pub(super) addresses: Vec<(IpAddr, usize)>,
     pub(super) neighbors: Vec<Neighbor>,
     /// What each list permits, by its kind and name. Many peers may name a long one.
     pub(super) lists: BTreeMap<String, Option<Condition>>,

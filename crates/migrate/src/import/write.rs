@@ -101,22 +101,22 @@ pub(super) fn file(draft: &mut Draft, identity: &Identity) -> anyhow::Result<(St
     Ok((text, neighbors.len()))
 }
 
-/// Those given, or else the first of each family from which the old reflector peers.
+/// Those given, or else the first of each family from which the old reflector peers. Peers of another keep that.
 fn addresses(draft: &mut Draft, identity: &Identity) -> Vec<IpAddr> {
     let mut chosen = identity.addresses.clone();
     if !chosen.is_empty() {
         return chosen;
     }
-    for (address, line) in std::mem::take(&mut draft.addresses) {
+    for neighbor in &mut draft.neighbors {
+        let Some(address) = neighbor.local_address else {
+            continue;
+        };
         match chosen.iter().find(|it| it.is_ipv4() == address.is_ipv4()) {
             None => chosen.push(address),
-            Some(&first) if first == address => {}
-            Some(first) => {
-                let reason = format!(
-                    "Stratus has one address in each IP version, so these peers must call {first}"
-                );
-                draft.note(line, &address.to_string(), &reason);
+            Some(&first) if first != address => {
+                neighbor.set("local_addresses", strings(&[address]))
             }
+            Some(_) => {}
         }
     }
     if !chosen.iter().any(IpAddr::is_ipv4) {

@@ -1,4 +1,4 @@
-//! `local-as`, and clients that are fully meshed.
+//! `local-as`, further addresses, and clients that are fully meshed.
 
 use super::*;
 
@@ -78,4 +78,14 @@ fn a_mesh_of_clients_is_translated_if_it_has_its_whole_cluster() {
     );
     let one_cluster = junos(&(mesh.to_owned() + &other.replace('3', "2")));
     assert_listed(&one_cluster, "only some clients");
+}
+
+#[test]
+fn each_peer_keeps_the_address_that_it_calls() {
+    let text = frr(
+        " neighbor 10.0.0.1 update-source 1.1.1.1\n neighbor 10.0.0.2 update-source 2.2.2.2",
+        "",
+    );
+    let ours = [PEER, "10.0.0.2", OUTSIDE].map(|it| exact(&text, it).addresses.clone());
+    assert_eq!(ours, ["1.1.1.1", "2.2.2.2", "1.1.1.1"].map(|it| [ip(it)]));
 }

@@ -151,7 +151,7 @@ impl Steering {
             }
         } else if let Some((peer, mac)) = vip_port.poll_neighbour() {
             self.near.hear(peer);
-            if let Some(service) = view.config.router.address_for(peer) {
+            if let Some(service) = view.config.address_towards(peer) {
                 (self.stranded).handle_answer(peer, [self.interface.mac, mac], service);
             }
             bus.try_to_tell_slot(view.slot_of(peer), || ToSessions::Neighbour(peer, mac));
@@ -453,7 +453,7 @@ impl Stage for Steering {
                     ..
                 } = silence;
                 if let Some((vip_port, view)) = &mut self.vip_port
-                    && let Some(service) = view.config.router.address_for(peer)
+                    && let Some(service) = view.config.address_towards(peer)
                 {
                     let dead_ends = self.redirects.dead_ends(peer, view).into_iter();
                     dead_ends.for_each(|hops| vip_port.redirect_from(hops, service, peer));

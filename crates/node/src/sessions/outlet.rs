@@ -117,7 +117,15 @@ impl Outlet {
                 bus.tell_steering(ToSteering::BfdBy(standby, packet))
             }
             Outbound::Bfd(it, _) => {
-                port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, frames, now)
+                if let Some(ours) = view.config.address_towards(it.peer) {
+                    port.send_udp(
+                        [ours, it.peer],
+                        it.ports(view.map.bfd_key),
+                        &it.bytes,
+                        frames,
+                        now,
+                    )
+                }
             }
             Outbound::BfdOverdue(scope) if bus.has_room(Address::Steering) => {
                 bus.tell_steering(ToSteering::BfdOverdue(scope))

@@ -271,10 +271,7 @@ impl<'a> Reader<'a> {
                     .replace("rs_", "route-server-"),
             ),
             ["local", ..] | ["source", "address", _] => {
-                let addresses = words.iter().filter_map(|it| it.parse().ok());
-                self.draft
-                    .addresses
-                    .extend(addresses.map(|it| (it, option.line())));
+                neighbor.local_address = (words.iter().find_map(|it| it.parse().ok())).or(neighbor.local_address);
                 session.local_asn = asn.or(session.local_asn);
             }
             ["neighbor", ..] if !words.contains(&"port") => {

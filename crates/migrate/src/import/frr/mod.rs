@@ -338,7 +338,7 @@ impl<'a> Session<'a> {
                 self.is_external = asn != "internal";
             }
             ["update-source", address] if let Ok(address) = address.parse() => {
-                draft.addresses.push((address, line.number))
+                self.neighbor.local_address = Some(address)
             }
             ["next-hop-self", ..] => line.note(draft, FORWARDS_NOTHING),
             ["default-originate", ..] => line.note(draft, NO_DEFAULT),

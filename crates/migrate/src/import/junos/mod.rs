@@ -341,7 +341,7 @@ impl<'a> Session<'a> {
                 draft.set_cluster_id(neighbor, id)?;
                 self.is_client = true;
             }
-            ["local-address", address] => draft.addresses.push((address.parse().ok()?, line)),
+            ["local-address", address] => neighbor.local_address = Some(address.parse().ok()?),
             ["peer-as", asn] => neighbor.asn = Some(as_number(asn)?),
             ["description", text] => neighbor.description = Some(text.to_owned()),
             ["shutdown", ..] | ["disable"] => neighbor.is_disabled = true,

@@ -85,7 +85,12 @@ impl Hook {
     pub(super) fn follow(&mut self, name: &str, map: &Map, config: &Config) {
         self.target = target(map);
         self.is_target = self.target == Some(NodeId::of(name));
-        self.services.clone_from(&config.router.addresses);
+        if self.services != config.service_addresses {
+            self.services.clone_from(&config.service_addresses);
+            if let Some(turn) = self.turn.as_mut().filter(|it| !it.is_running) {
+                turn.timer = turn.began;
+            }
+        }
         if let Some(node) = config.node(name) {
             self.gateways.clone_from(&node.gateways);
         }

@@ -96,6 +96,7 @@ impl Announcer {
         self.is_configured = map.cluster_mode != cluster::ClusterMode::Shadow;
         for uplink in &mut self.uplinks {
             uplink.password.clone_from(&config.steering.password);
+            uplink.further = config.followers_of(uplink.terms.service).collect();
         }
         self.has_sessions = map.has_sessions();
         let me = NodeId::of(name);

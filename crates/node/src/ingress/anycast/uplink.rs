@@ -82,6 +82,10 @@ pub(super) struct Uplink {
     pub(super) terms: Terms,
     /// For the next connection. An open one keeps its key, so the routers can change theirs in turn.
     pub(super) password: Option<Secret>,
+    /// The addresses that are announced beside that of the terms. They change without a new session.
+    pub(super) further: Vec<IpAddr>,
+    /// Those of them that the last UPDATE named.
+    told: Vec<IpAddr>,
     phase: Phase,
     /// When to connect if idle, and otherwise when to give up.
     timer: Instant,
@@ -103,6 +107,8 @@ impl Uplink {
         Uplink {
             terms,
             password: None,
+            further: Vec::new(),
+            told: Vec::new(),
             phase: Phase::Idle,
             timer: now,
             keepalive_at: now,
@@ -223,10 +229,13 @@ impl Uplink {
             {
                 self.close("this node was silent for the hold time", out, now);
             }
-            (Phase::Established(held), _) if held != route => {
+            (Phase::Established(held), _)
+                if held != route || route == Route::Announced && self.told != self.further =>
+            {
                 debug!(router = %self.terms.router, ?route, "updating the service address's route");
                 self.phase = Phase::Established(route);
                 self.send(self.update(route), out);
+                self.told.clone_from(&self.further);
             }
             (Phase::OpenConfirm | Phase::Established(_), _) if now >= self.keepalive_at => {
                 self.send_keepalive(out, now);
@@ -236,10 +245,17 @@ impl Uplink {
     }
 
     fn update(&self, route: Route) -> Vec<u8> {
-        let nlri = [Nlri::from(Prefix::from(self.terms.service))];
+        let nlri_of = |further: &[IpAddr]| {
+            let all = [&self.terms.service].into_iter().chain(further);
+            Vec::from_iter(all.map(|&it| Nlri::from(Prefix::from(it))))
+        };
+        let (nlri, mut gone) = (nlri_of(&self.further), nlri_of(&self.told));
+        gone.retain(|it| route == Route::Withdrawn || !nlri.contains(it));
         let (mut message, mut canonical) = (Vec::new(), Vec::new());
+        if !gone.is_empty() {
+            bgp::write_withdrawals(&mut message, &gone, &self.dialect);
+        }
         if route == Route::Withdrawn {
-            bgp::write_withdrawals(&mut message, &nlri, &self.dialect);
             return message;
         }
         let mut attributes = Attributes::new(self.own_address.expect("it is connected"));
@@ -284,6 +300,7 @@ impl Uplink {
         out.push_back((self.terms.router, UplinkOrder::Close));
         *self = Uplink {
             password: self.password.take(),
+            further: std::mem::take(&mut self.further),
             own_address: self.own_address,
             subnet: self.subnet,
             last_failure: reason.to_owned(),

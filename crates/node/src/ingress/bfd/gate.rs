@@ -82,7 +82,7 @@ impl Gate {
                 && view.config.peer(peer).is_some()
         };
         let is_valid = is_near
-            && view.config.router.addresses.contains(&udp.dst)
+            && view.config.address_towards(peer) == Some(udp.dst)
             && (is_connected && (named == 0 || is_ours) || may_be_left_up())
             && udp.is_intact();
         let count = is_valid.then(|| {

@@ -187,7 +187,9 @@ impl Steering {
                 );
             }
             BfdMessage::ToPeer(it) => {
-                vip_port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
+                if let Some(ours) = view.config.address_towards(it.peer) {
+                    vip_port.send_udp([ours, it.peer], it.ports(view.map.bfd_key), &it.bytes, now)
+                }
             }
             BfdMessage::Ask { scope, number } => {
                 self.repeat_admin_downs(Some(from), bus, now);

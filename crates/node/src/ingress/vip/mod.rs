@@ -111,7 +111,8 @@ impl VipPort {
         let held = vips.filter(|&(_, &holder)| {
             holder == view.me && view.tenure().is_some() && view.map.cluster_mode.speaks()
         });
-        self.port.hold_vips(held.map(|(vip, _)| vip).collect(), now);
+        let held = held.flat_map(|(vip, _)| [vip].into_iter().chain(view.config.followers_of(vip)));
+        self.port.hold_vips(held.collect(), now);
         let bypass = self.forwarder.forwarding_table.bypass.clone();
         (self.forwarder).follow(
             ForwardingTable::new(interface, &self.port, view, bypass),
@@ -229,7 +230,7 @@ impl VipPort {
         now: Instant,
     ) -> Option<Vec<u8>> {
         let peer = fragment.src();
-        if !view.config.router.addresses.contains(&fragment.dst())
+        if !view.config.service_addresses.contains(&fragment.dst())
             || !self.directory.is_connected(peer)
         {
             return None;
@@ -252,6 +253,7 @@ impl VipPort {
     fn answer_with_cookie(&mut self, frame: &[u8], packet: &Packet<'_>, peer: &Peer) {
         let syn = &packet.segment;
         if syn.dst.port() == BGP_PORT
+            && peer.group.address_for(syn.src.ip()) == Some(syn.dst.ip())
             && let Ok(reply) = Reply::to(packet, peer, None)
             && self.directory.has_room_for(syn.src.ip()).is_ok()
             && let Some(key) = self.directory.cookie_key(Flow::new(syn.dst, syn.src))
@@ -279,9 +281,15 @@ impl VipPort {
         self.port.relay(frame, &mut self.outgoing, now);
     }
 
-    pub(crate) fn send_udp(&mut self, peer: IpAddr, ports: [u16; 2], body: &[u8], now: Instant) {
+    pub(crate) fn send_udp(
+        &mut self,
+        ends: [IpAddr; 2],
+        ports: [u16; 2],
+        body: &[u8],
+        now: Instant,
+    ) {
         self.port
-            .send_udp(peer, ports, body, &mut self.outgoing, now);
+            .send_udp(ends, ports, body, &mut self.outgoing, now);
     }
 
     pub(crate) fn redirect(&mut self, own: IpAddr, to: Arrival) {

@@ -201,13 +201,17 @@ impl Owner {
             return checked;
         }
         // A former service address only closes its connections. It may be somebody else's by now.
-        if !view.config.router.addresses.contains(&segment.dst.ip()) {
+        if !view.config.service_addresses.contains(&segment.dst.ip()) {
             return Ok(());
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
         let reply = Reply::to(packet, peer, self.former_streams(segment))?;
         let key = reply.key;
+        // Two sessions with one peer would collide, so it has only one of our addresses.
+        if segment.is_syn() && peer.group.address_for(segment.src.ip()) != Some(segment.dst.ip()) {
+            return Err(Refusal::OtherAddress(segment.dst.ip()));
+        }
         // Until the journal has the end of a connection, none may follow it between the same ports.
         // The next owner would take the old one up, and the peer would send no second reset.
         let is_in_the_way = |it: &Session| {

@@ -98,8 +98,7 @@ impl Slots {
                         .find(remote, |it| it.fsm.has_connection())
                         .is_none()
                     && let Some(peer) = config.peer(remote)
-                    && let Some(&local) =
-                        (config.router.addresses.iter()).find(|it| it.is_ipv4() == remote.is_ipv4())
+                    && let Some(local) = peer.group.address_for(remote)
                 {
                     (owner.handshakes).dial(local, remote, peer, self.mtu, &mut self.rng, now);
                 }

@@ -367,7 +367,9 @@ fn origin(
 ) -> Option<Origin> {
     let (address, config) = (tcp.remote.ip(), &view.config);
     let terms = config.session_fingerprint(address)?;
-    let peer = config.peer(address)?;
+    // A cookie can be older than the configuration.
+    let peer = (config.peer(address))
+        .filter(|it| it.group.address_for(address) == Some(tcp.local.ip()))?;
     let open = super::opening::our_open(config, &peer.group, is_restarting);
     Some(Origin {
         tcp,

@@ -374,7 +374,7 @@ impl Listing {
         let of_family = |family| {
             let (key, from) = (
                 rib::inspect::own_key(family)?,
-                config.router.address_for(peer)?,
+                config.address_towards(peer)?,
             );
             let attrs = rules.as_ref()?.own_default_for(peer, &key)?.to_vec();
             let is_due = match keys {
