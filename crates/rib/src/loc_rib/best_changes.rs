@@ -2,7 +2,7 @@
 
 use config::LocationId;
 
-use super::{LocRib, Table, pages::RowId, store::DecisionId};
+use super::{LocRib, Table, pages::RowId};
 use crate::{
     Decision, Path,
     batch::Change,
@@ -23,6 +23,12 @@ impl BestChanges {
     pub(super) fn begin(&mut self, is_on: bool) {
         self.is_on = is_on;
         self.written.clear();
+    }
+
+    fn write(&mut self, number: usize, best: Path<'_>) -> Written {
+        self.written
+            .resize(self.written.len().max(number + 1), None);
+        *self.written[number].insert(self.writer.path(best.source, best.attrs))
     }
 }
 
@@ -50,47 +56,37 @@ impl<F: TableFormat> Table<F> {
         let store = &self.values.decisions;
         let old_peer = old.and_then(|(id, _)| store.accounts.peer(store.source(id)));
         let payload = change.payload;
-        let new = new.map(|(number, decision)| (number, Choice { decision, payload }));
-        let Some((number, choice, best)) = new.and_then(|it| Some((it.0, it.1, best_of(it.1)?)))
-        else {
+        let Some((number, decision)) = new else {
             if old_peer.is_some() {
                 let rows = (self.best_changes.writer).row(old_peer, None, change.causes());
                 F::write(&change.key, payload, rows);
             }
             return;
         };
-        let is_same = |old| old_peer == Some(best.0.source) && self.keeps_best(old, choice, best);
-        if old.is_some_and(is_same) {
-            return;
-        }
-        let BestChanges {
-            writer, written, ..
-        } = &mut self.best_changes;
-        written.resize(written.len().max(number + 1), None);
-        let path = *written[number].get_or_insert_with(|| writer.path(best.0.source, best.0.attrs));
-        let rows = writer.row(old_peer, Some(path), change.causes());
-        F::write(&change.key, best.1, rows);
-    }
-
-    /// Only a backup has changed, or the decision is repeated under a new version.
-    #[inline]
-    fn keeps_best(
-        &self,
-        (old, payload): (DecisionId, F::Payload),
-        new: Choice<'_, F::Payload>,
-        best: (Path<'_>, F::Payload),
-    ) -> bool {
-        // Where every decision is one path, the hashes save reading the old one.
-        (self.highest_id > 0
-            || !new.decision.is_single()
-            || self
-                .values
-                .decisions
-                .may_have_hash(old, new.decision.hash()))
-            && best_of(Choice {
-                decision: self.decision(old),
-                payload,
-            }) == Some(best)
+        let written = self.best_changes.written.get(number).copied().flatten();
+        // Where every decision is one path, another hash is another best path, and neither need be read.
+        let is_single = self.highest_id == 0 && decision.is_single();
+        let may_be_same = old.filter(|it| !is_single || store.may_have_hash(it.0, decision.hash()));
+        let (path, payload) = match written.filter(|_| is_single && may_be_same.is_none()) {
+            Some(path) => (path, payload),
+            None => {
+                let Some(best) = best_of(Choice { decision, payload }) else {
+                    return;
+                };
+                // Only a backup has changed, or the decision is repeated under a new version.
+                let is_same = |(id, payload)| {
+                    let decision = store.get(id);
+                    best_of(Choice { decision, payload }) == Some(best)
+                };
+                if old_peer == Some(best.0.source) && may_be_same.is_some_and(is_same) {
+                    return;
+                }
+                let write = || self.best_changes.write(number, best.0);
+                (written.unwrap_or_else(write), best.1)
+            }
+        };
+        let rows = (self.best_changes.writer).row(old_peer, Some(path), change.causes());
+        F::write(&change.key, payload, rows);
     }
 }
 

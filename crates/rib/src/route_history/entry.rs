@@ -20,6 +20,7 @@ use super::Causes;
 use crate::routes::read_counted;
 
 const NO_PEER: u16 = u16::MAX;
+const HINTS: usize = 1024;
 
 /// What all changes of an entry share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,14 +49,34 @@ pub(crate) struct Written {
 pub(crate) struct EntryWriter {
     peers: Vec<Tally>,
     numbers: HashMap<IpAddr, u16, RandomState>,
-    /// The peer of the last row's old path, which is mostly the next row's too.
-    last_old: usize,
+    /// The likely number of a peer, by the end of its address. That saves hashing it.
+    hints: Vec<u16>,
     paths: Vec<u8>,
     rows: Vec<u8>,
 }
 
 impl EntryWriter {
+    #[inline]
     fn number_of(&mut self, peer: IpAddr) -> u16 {
+        let place = match peer {
+            IpAddr::V4(address) => address.to_bits() as usize % HINTS,
+            IpAddr::V6(address) => address.to_bits() as usize % HINTS,
+        };
+        let is_right = |hint: &&u16| {
+            self.peers
+                .get(usize::from(**hint))
+                .is_some_and(|it| it.0 == peer)
+        };
+        if let Some(&number) = self.hints.get(place).filter(is_right) {
+            return number;
+        }
+        self.hints.resize(HINTS, 0);
+        self.hints[place] = self.look_up(peer);
+        self.hints[place]
+    }
+
+    #[cold]
+    fn look_up(&mut self, peer: IpAddr) -> u16 {
         *self.numbers.entry(peer).or_insert_with(|| {
             assert!(self.peers.len() < NO_PEER.into(), "no batch is so long");
             self.peers.push((peer, 0));
@@ -80,12 +101,7 @@ impl EntryWriter {
         new: Option<Written>,
         causes: Causes,
     ) -> &mut Vec<u8> {
-        let old = old.map(|peer| {
-            if self.peers.get(self.last_old).is_none_or(|it| it.0 != peer) {
-                self.last_old = self.number_of(peer).into();
-            }
-            self.last_old as u16
-        });
+        let old = old.map(|peer| self.number_of(peer));
         if let Some(peer) = causes.blame(old, new.map(|it| it.peer)) {
             self.peers[usize::from(peer)].1 += 1;
         }

@@ -123,8 +123,9 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
                 sort,
                 limit: None,
             };
-            let summary: Summary = api.get("/v1/summary").fetch().await?;
-            let peers: Peers = api.get("/v1/peers").query(query)?.fetch().await?;
+            let (summary, peers) = (api.get("/v1/summary"), api.get("/v1/peers").query(query)?);
+            let (summary, peers): (Summary, Peers) =
+                tokio::try_join!(summary.fetch(), peers.fetch())?;
             api.print(&summary_with_peers(json!(summary), &peers), |_| {
                 text::summary(&summary) + "\n" + &text::peers(&peers)
             })
