@@ -16,6 +16,9 @@ const KEY_SEEDS: u64 = 9_000_000_000;
 /// Likewise for TCP-AO.
 const AO_SEEDS: u64 = 11_000_000_000;
 
+/// Likewise for drains and own routes.
+const ORDER_SEEDS: u64 = 12_000_000_000;
+
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Feature {
@@ -55,6 +58,8 @@ pub enum Feature {
     Keys,
     /// Most peers have TCP-AO, and roll their keys over in the middle of a fault.
     Ao,
+    /// Peers are drained and own routes come and go, beside new policies, a stalled client and faults.
+    Orders,
 }
 
 impl Feature {
@@ -64,6 +69,7 @@ impl Feature {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             Self::Keys => KEY_SEEDS,
             Self::Ao => AO_SEEDS,
+            Self::Orders => ORDER_SEEDS,
             _ => 0,
         }
     }
@@ -77,7 +83,7 @@ impl Feature {
             Self::Sieves => 8,
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
-            Self::Outages => 60,
+            Self::Outages | Self::Orders => 60,
             Self::Budget | Self::Keys | Self::Ao => 15,
             Self::Classes => 25,
         };

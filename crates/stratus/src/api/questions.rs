@@ -91,6 +91,8 @@ pub(super) enum Question {
     MayEdit(NodeId),
     /// Ends that turn.
     HasEdited(NodeId),
+    /// How far its peers have come with a change. Each thread has an answer.
+    Receipt(node::receipt::Inquiry),
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -181,6 +183,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Ages(paths) => encode_answer(super::routes::ages::answer(handle, paths).await),
         Question::RouteHistory(ask) => {
             (super::history::copy::answer(api, ask).await).unwrap_or_default()
+        }
+        Question::Receipt(inquiry) => {
+            encode_answer(handle.on_workers(move |it, _| it.answer(&inquiry)).await)
         }
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {

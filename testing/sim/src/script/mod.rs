@@ -12,6 +12,7 @@ mod keys;
 mod leaks;
 mod levers;
 mod operations;
+mod orders;
 mod outages;
 mod overload;
 mod partial;
@@ -81,6 +82,9 @@ impl Script {
         }
         if self.world.plan.has_classes {
             self.regroup()?;
+        }
+        if self.world.plan.has_orders {
+            self.give_orders()?;
         }
         if self.world.plan.changes_keys {
             self.change_keys()?;
@@ -271,6 +275,7 @@ impl Script {
             self.world.checks.sessions.may_be_lost = false;
             self.world.checks.sessions.at_risk.clear();
         }
+        self.wait_until(|world| world.checks.receipts.all_have_come())?;
         info!("converged");
         self.world.compare_counters()?;
         crate::check::history::all_are_right(&self.world)?;
