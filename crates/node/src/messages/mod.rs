@@ -152,12 +152,13 @@ pub(crate) enum ToSessions {
 pub(crate) enum ToReplication {
     Ship(Shipment),
     Offer(Box<Offer>),
-    /// From exporting: for these standbys, and perhaps for our own sessions.
+    /// From exporting: for our own sessions, and for the standbys of the slots that have members.
     Stream {
         news: News,
-        standbys: Arc<[NodeId]>,
-        is_for_us: bool,
+        slots: Arc<[SlotId]>,
     },
+    /// From sessions: this joiner is about to become a standby, so it is sent its slot's passes too.
+    SendPassesTo(SlotId, Holder),
     /// From exporting: the session has ended, so nobody waits for its offer.
     Ended(SlotId, SessionId),
 }
@@ -237,8 +238,8 @@ pub(crate) enum ToExporting {
     Want(Box<Want>),
     /// The session is no longer established.
     Ended(SlotId, SessionId),
-    /// From replication: the standbys for which more passes wait than their links have credit for.
-    Congested(Vec<NodeId>),
+    /// From replication: the slots with a standby for which more passes wait than its link has credit for, in rising order.
+    Congested(Vec<SlotId>),
     Changed,
     /// The Loc-RIB is being copied afresh. The last one comes with it, if sessions may still need it.
     Replaced(Option<Box<LocRib>>),
@@ -332,17 +333,10 @@ pub(crate) struct Offer {
     pub(crate) slices: Vec<Slice>,
     /// What the peer holds once it has read them. None if it cannot be served, and must be closed.
     pub(crate) adj_rib_out: Option<AdjRibOut>,
-    pub(crate) invitation: Option<Invitation>,
+    /// After these slices the session is level with a stream, whose passes go to its standbys from there on.
+    pub(crate) invitation: Option<Place>,
     /// The session waits for milestones, so its lag says nothing of export's speed.
     pub(crate) is_for_slow_reader: bool,
-}
-
-/// After its offer the session is level with a stream, whose passes go to its standbys from here on.
-#[derive(Clone, Copy)]
-pub(crate) struct Invitation {
-    pub(crate) place: Place,
-    /// The map that names those standbys.
-    pub(crate) seen: MapVersion,
 }
 
 pub(crate) struct Shipment {
@@ -451,7 +445,7 @@ impl ToReplication {
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
             ToReplication::Ship(shipment) => (shipment.order.body.len(), true),
-            ToReplication::Offer(_) => (0, true),
+            ToReplication::Offer(_) | ToReplication::SendPassesTo(..) => (0, true),
             ToReplication::Stream { news, .. } => (news.bytes(), true),
             ToReplication::Ended(..) => (0, false),
         }

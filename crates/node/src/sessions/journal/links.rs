@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{Credit, MapVersion, NodeId, SlotId};
+use cluster::{Credit, Holder, MapVersion, NodeId, SlotId};
 
 use super::order::Order;
 use super::record::Batch;
@@ -15,7 +15,7 @@ pub(crate) struct Links {
     pub(crate) seen: MapVersion,
     last_ticket: Ticket,
     gauges: BTreeMap<NodeId, Gauge>,
-    shipments: Vec<Shipment>,
+    messages: Vec<ToReplication>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,25 +48,31 @@ impl Links {
             gauge.demand.bytes += order.body.len() + left_bytes;
         }
         self.last_ticket.0 += 1;
-        self.shipments.push(Shipment {
+        self.messages.push(ToReplication::Ship(Shipment {
             to,
             seen: self.seen,
             order,
             ticket: Some(self.last_ticket),
             left_bytes,
-        });
+        }));
         self.last_ticket
     }
 
     /// Sends an order that nobody waits for.
     pub(super) fn ship(&mut self, to: NodeId, order: EncodedOrder) {
-        self.shipments.push(Shipment {
+        self.messages.push(ToReplication::Ship(Shipment {
             to,
             seen: self.seen,
             order,
             ticket: None,
             left_bytes: 0,
-        });
+        }));
+    }
+
+    /// It has taken effect when the receipt for any later order comes.
+    pub(super) fn send_passes_to(&mut self, slot: SlotId, joiner: Holder) {
+        self.messages
+            .push(ToReplication::SendPassesTo(slot, joiner));
     }
 
     /// Sends a standby's report, or a last owner's, to the owner of its slot.
@@ -122,6 +128,6 @@ impl Links {
     }
 
     pub(crate) fn give_out(&mut self, bus: &mut Bus) {
-        (self.shipments.drain(..)).for_each(|it| bus.tell_replication(ToReplication::Ship(it)));
+        (self.messages.drain(..)).for_each(|message| bus.tell_replication(message));
     }
 }

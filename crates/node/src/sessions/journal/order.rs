@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use cluster::{Epoch, Holder, SlotId};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use rib::{Chunk, SessionId, ShardId, Slice};
 use serde::{Deserialize, Serialize};
 
@@ -102,20 +104,16 @@ enum Piece {
     Named { chunk: usize, start: u32, end: u32 },
 }
 
-/// Slices of a few chunks alternate, and a chunk that is listed twice only costs its name.
-const RECENT_CHUNKS: usize = 8;
-
 impl Order<&Batch> {
     /// The same bytes serve for every copy.
     pub(super) fn encode(self, slot: SlotId, epoch: Epoch) -> EncodedOrder {
         let mut chunks = Vec::<Chunk>::new();
+        let mut by_address = HashMap::<usize, usize, FixedState>::default();
         let mut piece = |slice @ &Slice { start, end, .. }: &Slice| {
             if end - start <= INLINE_BYTES {
                 return Piece::Inline(slice.bytes());
             }
-            let mut recent = (0..chunks.len()).rev().take(RECENT_CHUNKS);
-            let known = recent.find(|&at| chunks[at].address() == slice.chunk.address());
-            let chunk = known.unwrap_or_else(|| {
+            let chunk = *by_address.entry(slice.chunk.address()).or_insert_with(|| {
                 chunks.push(slice.chunk.clone());
                 chunks.len() - 1
             });

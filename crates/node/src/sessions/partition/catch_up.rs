@@ -10,6 +10,8 @@
 //!
 //! Meanwhile the joiner fetches what peers hold and its Loc-RIB no longer has. It counts only after that.
 //!
+//! Members stay in their streams throughout. The journal carries their slices until the joiner is sent the passes.
+//!
 //! A copy that was only suspended has all that, and takes just the last steps once it answers again.
 
 use std::collections::VecDeque;
@@ -22,6 +24,8 @@ use super::owner::{Owner, Stage};
 use crate::flow::copying;
 use crate::messages::Ticket;
 use crate::sessions::journal::{Links, Order};
+use crate::sessions::passes::Passes;
+use crate::sessions::session::Session;
 use crate::view::View;
 
 /// The routes in one order, and in all the orders of one step.
@@ -46,7 +50,7 @@ pub(super) struct CatchUp {
     /// How many have come back since the last step.
     returned: usize,
     last: Ticket,
-    /// Each ends once `last` has left, but for the first and the final one, which wait for it to arrive.
+    /// Each ends once `last` has left, but for `Suspended` and `Awaited`, which wait for it to arrive.
     stage: CopyStage,
     has_past: bool,
 }
@@ -88,6 +92,8 @@ enum CopyStage {
     Backlog,
     /// Commits wait for the joiner.
     Awaited,
+    /// Members wait for it too, with each pass after this one.
+    Passes(Ticket),
 }
 
 impl Owner {
@@ -95,7 +101,7 @@ impl Owner {
     /// there is more that could be sent at once.
     pub(super) fn catch_up(
         &mut self,
-        links: &mut Links,
+        (links, passes): (&mut Links, &Passes),
         busy: &mut Vec<NodeId>,
         view: &View,
         requests: &mut impl Extend<Request>,
@@ -128,7 +134,7 @@ impl Owner {
             while catch_up.sessions.is_empty() && self.followers.has_sent(joiner, catch_up.last) {
                 let (stage, last) = match catch_up.stage {
                     CopyStage::Routes if !catch_up.has_past => break,
-                    CopyStage::Suspended
+                    CopyStage::Suspended | CopyStage::Awaited
                         if !self.followers.has_delivered(joiner, catch_up.last) =>
                     {
                         break;
@@ -136,21 +142,35 @@ impl Owner {
                     CopyStage::Suspended | CopyStage::Routes => {
                         (CopyStage::Backlog, self.followers.pace_by(joiner))
                     }
-                    CopyStage::Backlog => (CopyStage::Awaited, self.followers.wait_for(joiner)),
-                    CopyStage::Awaited => break,
+                    CopyStage::Backlog => {
+                        (CopyStage::Awaited, self.followers.wait_for(joiner, links))
+                    }
+                    CopyStage::Awaited => {
+                        self.followers.begin_switch(joiner, passes.last());
+                        self.sessions
+                            .iter_mut()
+                            .for_each(Session::decline_invitation);
+                        (CopyStage::Passes(passes.last()), catch_up.last)
+                    }
+                    CopyStage::Passes(_) => break,
                 };
                 (catch_up.stage, catch_up.last) = (stage, catch_up.last.max(last));
             }
-            let done = catch_up.stage == CopyStage::Awaited
-                && (self.followers).has_delivered(joiner, catch_up.last);
+            let CopyStage::Passes(last) = catch_up.stage else {
+                return true;
+            };
+            if !self.record_passes(last, passes) {
+                return true;
+            }
+            self.followers.end_switch(joiner, last);
             let (slot, epoch) = (self.id(), self.followers.epoch);
-            requests.extend(done.then_some(Request::Synced {
+            requests.extend([Request::Synced {
                 generation: view.map.generation,
                 slot,
                 epoch,
                 joiner,
-            }));
-            !done
+            }]);
+            false
         });
         self.catch_ups = catch_ups;
         more

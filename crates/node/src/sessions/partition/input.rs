@@ -15,7 +15,6 @@ use crate::messages::{EncodedOrder, Offer, Receipt};
 use crate::segments::Refusal;
 use crate::sessions::journal::{Followers, Order};
 use crate::sessions::samples::Samples;
-use crate::sessions::session::Session;
 use crate::view::View;
 
 impl Slots {
@@ -80,10 +79,6 @@ impl Slots {
             && mine
             && owner.followers.epoch == placement.epoch
         {
-            // A joiner is sent no passes, so it must get all output through the journal.
-            if !placement.joiners.is_empty() {
-                owner.sessions.iter_mut().for_each(Session::leave_stream);
-            }
             return owner.followers.follow(placement);
         }
         let stepped_down = (self.owned.remove(id)).map(|owner| owner.step_down(self.last_tick));
@@ -260,12 +255,13 @@ impl Slots {
     }
 
     pub(in crate::sessions) fn handle_offer(&mut self, mut offer: Box<Offer>) {
-        (offer.invitation).take_if(|it| it.seen != self.view.map.version);
-        if let Some(invitation) = offer.invitation {
-            self.passes.expect(invitation.place.stream);
+        if let Some(place) = offer.invitation {
+            self.passes.expect(place.stream);
         }
         let owner = (self.owned.get_mut(offer.slot)).filter(|it| it.followers.epoch == offer.epoch);
-        if let Some(session) = owner.and_then(|owner| owner.sessions.by_id(offer.session)) {
+        let Some(owner) = owner else { return };
+        (offer.invitation).take_if(|place| !owner.may_join_at(*place, &self.passes));
+        if let Some(session) = owner.sessions.by_id(offer.session) {
             session.handle_offer(offer);
         }
     }

@@ -331,8 +331,9 @@ fn no_copy_is_made_of_a_session_that_has_lost_its_routes_until_its_end_has_commi
     pair.run(1000);
     let node = NodeId::of("c");
     pair.change(|map, b| map.slots[0].joiners.push(Holder { node, ..b }));
-    let owner = pair.a.slots().owned.get_mut(SlotId(0)).unwrap();
-    owner.followers.wait_for(pair.map.slots[0].joiners[0]);
+    let (slots, joiner) = (pair.a.slots(), pair.map.slots[0].joiners[0]);
+    let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+    owner.followers.wait_for(joiner, &mut slots.links);
     fail_to_parse(&mut pair);
     pair.change(|map, b| map.slots[0].joiners.push(b));
     let has_copy = |pair: &mut Pair| {
@@ -537,7 +538,7 @@ fn a_copy_keeps_little_in_the_nic_while_a_standbys_link_is_short_of_it() {
     pair.change(|map, b| map.slots[0].joiners.push(Holder { node, ..b }));
     let (slots, standby) = (pair.a.slots(), pair.map.slots[0].joiners[0]);
     let owner = slots.owned.get_mut(SlotId(0)).unwrap();
-    owner.followers.wait_for(standby);
+    owner.followers.wait_for(standby, &mut slots.links);
     slots.handle_receipt(&Receipt {
         node,
         credit_bytes: 16 << 10,
@@ -587,6 +588,7 @@ fn commits_wait_for_a_joiner_only_once_its_backlog_has_left() {
 fn offer(pair: &mut Pair) {
     let epoch = pair.map.slots[0].epoch;
     for session in sessions(&mut pair.a, 0) {
+        session.leave_stream();
         session.handle_offer(Box::new(Offer {
             invitation: None,
             is_for_slow_reader: false,
@@ -696,7 +698,10 @@ fn a_record_that_does_not_fit_ends_no_node_and_at_most_its_session() {
         let id = rib::SessionId(pair.session(0).replica.id.0 + u64::from(is_stray));
         let slots = pair.a.slots();
         let owner = slots.owned.get_mut(SlotId(0)).unwrap();
-        (owner.followers).append(&mut owner.journal, vec![(id, record)], 0, &mut slots.links);
+        // The session is a member, and may leave once.
+        let times = 1 + usize::from(matches!(record, Record::Left(_)));
+        let batch = vec![(id, record); times];
+        (owner.followers).append(&mut owner.journal, batch, 0, &mut slots.links);
         pair.run(2000);
         assert_eq!(sessions(&mut pair.a, 0).len(), usize::from(is_stray));
         let mut requests = std::iter::from_fn(|| pair.b.poll_request());

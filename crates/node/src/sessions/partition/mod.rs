@@ -384,14 +384,20 @@ impl Slots {
                     }),
             );
             owner.seal(
-                links,
+                (links, &self.passes),
                 (view, &self.held, self.gate),
                 (&self.withholding, &mut self.feeder),
                 &mut self.directory,
                 &mut self.rng,
                 (time_s, now),
             );
-            more |= owner.catch_up(links, &mut busy, view, requests, (self.last_tick, now));
+            more |= owner.catch_up(
+                (links, &self.passes),
+                &mut busy,
+                view,
+                requests,
+                (self.last_tick, now),
+            );
         }
         more
     }

@@ -30,6 +30,7 @@ use crate::messages::{Ticket, ToExporting};
 use crate::segments::{self, BGP_PORT, Outbound, Refusal};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
+use crate::sessions::passes::Passes;
 use crate::sessions::read_indexes::ReadIndexes;
 use crate::sessions::samples::Samples;
 use crate::sessions::session::{Admission, Event, Handshakes, Session};
@@ -264,7 +265,7 @@ impl Owner {
     /// Sends what has been proposed to the followers, as one batch. Sessions share the room for input.
     pub(super) fn seal(
         &mut self,
-        links: &mut Links,
+        (links, passes): (&mut Links, &Passes),
         (view, held, gate): (&View, &Held, Gate),
         (withholding, feeder): (&Withholding, &mut Feeder),
         directory: &mut Directory,
@@ -330,6 +331,7 @@ impl Owner {
             .back()
             .is_some_and(|(batch, _)| *batch > self.journal.last());
         if !batch.is_empty() || awaited {
+            let batch = self.add_slices(batch, passes, links);
             self.followers
                 .append(&mut self.journal, batch, left_bytes, links);
         }

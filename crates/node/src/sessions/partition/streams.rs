@@ -7,10 +7,11 @@ use rib::Slice;
 use super::Slots;
 use super::copy::SlotReplica;
 use super::owner::Owner;
+use crate::messages::Ticket;
 use crate::messages::stream::{Pass, Place};
-use crate::sessions::journal::{Journal, Record};
+use crate::sessions::journal::{Batch, Journal, Links, Record};
 use crate::sessions::passes::{Change, Passes};
-use crate::sessions::session::Replica;
+use crate::sessions::session::{Replica, Session};
 
 impl Slots {
     /// Has each member take the passes that the standbys of its slot hold. Returns whether some had no room in TCP.
@@ -21,7 +22,7 @@ impl Slots {
                 (
                     it.id(),
                     it.passes_held,
-                    passes.held_by(it.followers.nodes()),
+                    passes.held_by(it.followers.pass_holders()),
                 )
             };
             let due = (self.owned.values().map(held))
@@ -69,6 +70,54 @@ impl Slots {
         );
         passes.keep_from(places.flatten().copied().chain(joining));
         self.passes = passes;
+    }
+}
+
+impl Owner {
+    /// False if a pass from there on has not been sent to a copy that may be promoted.
+    pub(super) fn may_join_at(&self, place: Place, passes: &Passes) -> bool {
+        !(self.followers.pass_holders()).any(|(_, last)| passes.is_before(place, last))
+    }
+
+    /// Puts the members' slices into a batch, if some follower is not sent the passes.
+    pub(super) fn add_slices(&mut self, batch: Batch, passes: &Passes, links: &Links) -> Batch {
+        if !self.followers.need_slices() {
+            return batch;
+        }
+        let (mut with_slices, must_leave) = (Vec::new(), self.followers.lag_with_slices(links));
+        for (id, record) in batch {
+            if let Record::Followed(next) = record
+                && let Some(session) = self.sessions.by_id(id)
+                && let Some(place) = session.replica.place
+            {
+                let taken = between(passes, Some(place), next);
+                let taken = taken.map(|pass| slices(pass, &session.replica));
+                with_slices.push((id, Record::Took(place.next, taken.collect())));
+                if must_leave {
+                    session.leave_stream();
+                }
+            }
+            with_slices.push((id, record));
+        }
+        with_slices
+    }
+
+    /// Has all members record the passes up to `last`. Returns whether that has committed.
+    pub(super) fn record_passes(&mut self, last: Ticket, passes: &Passes) -> bool {
+        let is_before = |place: Option<Place>| place.is_some_and(|it| passes.is_before(it, last));
+        let is_late =
+            |session: &Session| is_before(session.place()) || is_before(session.replica.place);
+        let late = (0..self.sessions.len()).filter(|&at| is_late(&self.sessions[at]));
+        let late = Vec::from_iter(late);
+        for &at in &late {
+            let session = &mut self.sessions[at];
+            if !is_before(session.place()) {
+                session.record_passes();
+            } else if session.is_backed_up() {
+                session.leave_stream();
+            }
+        }
+        late.is_empty()
     }
 }
 

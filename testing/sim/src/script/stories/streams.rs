@@ -190,3 +190,73 @@ fn a_keepalive_that_meets_a_pass_has_one_place_on_every_copy() {
         assert_eq!(failures(0, 3, plan, story).next(), None);
     }
 }
+
+/// The dead node is suspended, taken out and replaced by joiners, and then copies everything back.
+#[test]
+fn members_stay_in_their_streams_while_another_node_dies_and_returns() {
+    let story = |script: &mut Script| {
+        script.withdraw_everything()?;
+        script.talk(40, 5)?;
+        let dead = script.copies(0)[1];
+        let all = 0..script.world.peers.len();
+        let staying = all.filter(|&peer| script.owner_of(peer) != dead).count() as u64;
+        let talk_until = |script: &mut Script, holds: &dyn Fn(&World) -> bool| {
+            while !holds(&script.world) {
+                script.talk(4, 5)?;
+                let members = stats(&script.world).streaming_sessions;
+                require!(
+                    members >= staying,
+                    "work",
+                    "{members} members, of {staying}"
+                );
+            }
+            Ok(())
+        };
+        script.kill(dead);
+        let renewed_at = script.world.now + seconds(3);
+        talk_until(script, &|world| world.now >= renewed_at)?;
+        script.start(dead);
+        let returned_at = script.world.now + seconds(3);
+        talk_until(script, &|world| world.now >= returned_at)?;
+        script.wait_until(is_settled)
+    };
+    assert_eq!(failures(0, 5, clients(16), story).next(), None);
+}
+
+/// The moment that the log calls its copy whole, it is the only one. No ACK is heard, so it sends all passes again.
+#[test]
+fn a_joiner_carries_members_on_alone() {
+    let story = |script: &mut Script| {
+        script.withdraw_everything()?;
+        let old = script.copies(0);
+        let witness = (0..7).find(|node| !old.contains(node));
+        let witness = witness.expect("seven nodes");
+        script.kill(old[1]);
+        // Joiners are named two seconds after a death.
+        script.world.run_for(millis(1900))?;
+        script.world.muted.push(0);
+        let is_whole = |script: &Script, peer: usize| {
+            let world = &script.world;
+            let map = world.machines[witness].map(world.now).expect("it runs");
+            let slot = map.slot(map.slot_of(world.plan.peers[peer].end()));
+            slot.is_some_and(|slot| slot.standbys.len() >= 2)
+        };
+        while !(is_whole(script, 0) && is_whole(script, 1)) {
+            script.talk(2, 1)?;
+        }
+        let members = stats(&script.world).streaming_sessions;
+        require!(members == 2, "the story", "{members} members");
+        script.kill(old[0]);
+        script.kill(old[2]);
+        script.world.run_for(millis(500))?;
+        script.world.muted.clear();
+        script.start_all()
+    };
+    for latency_ms in [1, 8] {
+        let plan = |plan: &mut Plan| {
+            clients(2)(plan);
+            plan.latency = millis(latency_ms);
+        };
+        assert_eq!(failures(latency_ms, 7, plan, story).next(), None);
+    }
+}

@@ -15,7 +15,7 @@ const SOURCE: usize = 0;
 
 impl Script {
     /// The nodes with a whole copy of the source's session, its owner first.
-    fn copies(&self, witness: usize) -> Vec<usize> {
+    pub(super) fn copies(&self, witness: usize) -> Vec<usize> {
         let world = &self.world;
         let map = world.machines[witness].map(world.now).expect("it runs");
         let slot = map.slot(map.slot_of(world.plan.peers[SOURCE].end()));
