@@ -41,6 +41,7 @@ pub(crate) struct Applying {
     /// nothing, and the cluster keeps it out of service.
     unreadable: Option<u64>,
     decisions: Decisions,
+    pub(crate) run: rib::RunJobs,
     health: Health,
     /// The Loc-RIB's newest change, as the sessions were last told.
     told_change: LogIndex,
@@ -68,6 +69,7 @@ impl Applying {
             view: None,
             unreadable: None,
             decisions: Decisions::new(threads.loc_rib()),
+            run: rib::run_in_turn(),
             health: Health::new(threads, now),
             told_change: LogIndex(0),
             reported: (LogIndex(0), now),
@@ -203,12 +205,13 @@ impl Applying {
             return self.leave(bus);
         };
         let writer = map.shards[rib::roas_and_costs::WRITER_SHARD.index()];
+        let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         self.decisions.push(Entry::Map {
             index: map.version.index(),
             writer: map.tenure(writer.owner).map(|_| writer.epoch),
             has_caches: config.rpki.is_some(),
+            budget_bytes: budget.total_bytes,
         });
-        let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         let view = View {
             me: self.me,
             map,
@@ -279,7 +282,7 @@ impl Applying {
             return false;
         };
         guard::enter(&"applying the log");
-        let applied = self.decisions.step(view, now);
+        let applied = self.decisions.step(view, &self.run, now);
         // Our shards do not wait for others' decisions, but many of those call for a review of memory.
         if applied.own > 0 || applied.ends_a_wait || applied.bytes >= APPLY_BYTES_PER_STEP / 4 {
             let proposals = applied.own;

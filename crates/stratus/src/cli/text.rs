@@ -48,7 +48,7 @@ fn duration(seconds: u64) -> String {
     }
 }
 
-fn date(unix_ms: u64) -> String {
+pub(super) fn date(unix_ms: u64) -> String {
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_ms);
     humantime::format_rfc3339_millis(time).to_string()
 }
@@ -402,7 +402,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         row!["AS", or_dash(session.asn)],
         row!["Router id", or_dash(session.router_id)],
         row!["Hold time", or_dash(session.hold_time_s)],
-        row!["TCP-MD5", or_dash(session.key.as_ref())],
+        row!["Signed with", or_dash(session.key.as_ref())],
         row!["Families", session.families.join(", ")],
         row!["Not agreed", or_dash(unagreed(session))],
         row![

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rib::Slice;
+use rib::{LogIndex, Slice};
 
 use super::Slots;
 use super::copy::SlotReplica;
@@ -100,6 +100,18 @@ impl Owner {
             with_slices.push((id, record));
         }
         with_slices
+    }
+
+    /// Only later passes tell a member that it has fallen behind, and none may come. So one that has held
+    /// the low watermark since it last rose leaves, as joiners and the freeing of old values wait for that.
+    pub(super) fn expel_stalled_members(&mut self, low_watermark: LogIndex) {
+        for at in 0..self.sessions.len() {
+            let session = &self.sessions[at];
+            let holds_it = (session.stream_low_watermark()).is_some_and(|it| it <= low_watermark);
+            if holds_it && session.is_backed_up() {
+                self.sessions[at].leave_stream();
+            }
+        }
     }
 
     /// Has all members record the passes up to `last`. Returns whether that has committed.

@@ -260,3 +260,28 @@ fn a_joiner_carries_members_on_alone() {
         assert_eq!(failures(latency_ms, 7, plan, story).next(), None);
     }
 }
+
+/// The stream falls quiet before the member is far enough behind for a pass to tell it so.
+#[test]
+fn a_member_that_stops_reading_just_before_a_quiet_time_holds_up_no_joiner() {
+    let story = |script: &mut Script| {
+        script.withdraw_everything()?;
+        script.world.peers[0].stalled_until = script.world.now + seconds(400);
+        let standby = script.copies(0)[1];
+        let began = script.world.now;
+        while script.world.now < began + millis(400) {
+            script.talk(8, 0)?;
+            script.world.run_for(millis(2))?;
+        }
+        script.kill(standby);
+        script.start(standby);
+        script.world.run_for(seconds(1))?;
+        script.wait_at_most(seconds(10), is_settled)?;
+        (script.world).act(0, |peer, at| peer.stalled_until = at.now)
+    };
+    let plan = |plan: &mut Plan| {
+        clients(8)(plan);
+        plan.peers[0].receive_buffer = 2_000;
+    };
+    assert_eq!(failures(0, 3, plan, story).next(), None);
+}
