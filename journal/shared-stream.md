@@ -55,11 +55,12 @@ The model again, on a machine so busy that only processor time means anything. O
 ## Limits
 
 - A session with a filter of route targets is never a member.
-- While a slot has a joiner, or a copy on a suspended node, its sessions are on wants and offers.
 - A pass that has nothing for a group still crosses the links, to move its members' views.
 - A head goes on pulling for a member that has stalled, until that asks again or ends.
 
 ## The rules in full, at ff4447b3
+
+Members have since come to [stay beside a joiner](streams-beside-copies.md), and a full link only delays them.
 
 A pass then costs one frame for each client, and otherwise only work for each update group (`node/stream.rs`).
 

@@ -69,5 +69,5 @@ The last two rows differ in the build, in stolen time and in other changes, so *
 
 ## What is left
 
-- Prompt clients still leave their stream while their slot has a joiner, and at a takeover. With joiners, a trace showed 90 streams ending each second on six nodes.
+- Prompt clients leave their stream at a takeover, but [no longer for a joiner](streams-beside-copies.md).
 - While a table is loaded, slow readers that already have a first table follow milestones through states that merging would have skipped. A small cold start took 110 to 130 s of processor time against 79, and twice the bytes between nodes.
