@@ -265,14 +265,14 @@ fn a_joiner_carries_members_on_alone() {
 #[test]
 fn a_member_that_stops_reading_just_before_a_quiet_time_holds_up_no_joiner() {
     let story = |script: &mut Script| {
-        script.withdraw_everything()?;
+        script.world.run_for(seconds(1))?;
         script.world.peers[0].stalled_until = script.world.now + seconds(400);
         let standby = script.copies(0)[1];
-        let began = script.world.now;
-        while script.world.now < began + millis(400) {
-            script.talk(8, 0)?;
-            script.world.run_for(millis(2))?;
+        for _ in 0..20 {
+            (1..8).try_for_each(|source| script.world.flap(source))?;
+            script.world.run_for(millis(5))?;
         }
+        script.world.run_for(seconds(1))?;
         script.kill(standby);
         script.start(standby);
         script.world.run_for(seconds(1))?;
