@@ -109,9 +109,12 @@ pub(super) enum Command {
     /// Check, compare and change the configuration
     #[command(subcommand)]
     Config(Configure),
-    /// Add and remove peers, reset a session, or keep a peer down
+    /// Add, remove and drain peers, reset a session, or keep a peer down
     #[command(subcommand)]
     Peer(Peer),
+    /// Originate blackholes and flowspec rules
+    #[command(subcommand)]
+    Route(super::own_routes::Route),
     /// Drain, add and remove nodes
     #[command(subcommand)]
     Node(Node),
@@ -123,6 +126,9 @@ pub(super) enum Command {
     Upgrade(super::upgrade::Upgrade),
     /// Wait until the node that is asked has joined the cluster, and is a standby for its share of the sessions
     Wait {
+        /// Wait instead until every client has acknowledged the change that returned this log index
+        #[arg(long, value_name = "NUMBER", conflicts_with = "redundant")]
+        index: Option<u64>,
         /// Also wait until the cluster is settled, and not degraded
         #[arg(long)]
         redundant: bool,
@@ -381,6 +387,15 @@ pub(super) enum Peer {
         /// Tell the peer why, in up to 255 bytes
         #[arg(long, short, default_value = "", hide_default_value = true)]
         message: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Make its routes, and those that it is sent, a last resort (RFC 8326). Then wait until the clients hold the alternatives
+    Drain(super::drain::Drain),
+    /// Undo `drain`
+    Undrain {
+        /// The peer's address
+        address: IpAddr,
         #[command(flatten)]
         waiting: Waiting,
     },

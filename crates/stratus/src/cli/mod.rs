@@ -6,12 +6,15 @@ mod change;
 mod client;
 mod create;
 mod doctor;
+mod drain;
 mod dump;
 mod history;
 mod migrate;
 mod nodes;
 mod outside;
+mod own_routes;
 mod peer_edits;
+mod receipts;
 mod seen;
 mod text;
 mod tokens;
@@ -67,6 +70,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
         }
         Command::Config(what) => wait(configure(api, what)),
         Command::Peer(what) => wait(peer(api, what)),
+        Command::Route(what) => wait(own_routes::route(api, what)),
         Command::Node(what) => wait(nodes::node(api, what)),
         Command::Cluster(Cluster::Stop { force }) => wait(nodes::stop(api, force)),
         Command::Cluster(Cluster::Create {
@@ -83,9 +87,14 @@ pub(crate) fn main() -> anyhow::Result<()> {
             with,
             force,
         }) => create::recover(api, place, [with, without], force),
-        Command::Wait { redundant, timeout } => {
-            wait(nodes::wait_until_ready(api, redundant, timeout))
-        }
+        Command::Wait {
+            index,
+            redundant,
+            timeout,
+        } => match index {
+            Some(index) => wait(receipts::wait(api, index, timeout)),
+            None => wait(nodes::wait_until_ready(api, redundant, timeout)),
+        },
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
         Command::Token(what) => wait(tokens::token(api, what)),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
@@ -294,6 +303,14 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
         } => {
             let disable = call(address, "disable").query(model::Disabling { message, no_wait })?;
             change::show(api, &disable.change().await?, "", !no_wait)
+        }
+        Peer::Drain(asked) => drain::drain(api, asked).await,
+        Peer::Undrain {
+            address,
+            waiting: Waiting { no_wait },
+        } => {
+            let undrain = call(address, "undrain").query(model::NoWait { no_wait })?;
+            change::show(api, &undrain.change().await?, "", !no_wait)
         }
         Peer::Release { address } => {
             let text = |_: &model::Quarantined| format!("Released {address} and its routes.\n");

@@ -5,8 +5,10 @@
 //! once, one fails. An edit is then made again (`turns`). `control::revisions` has the rules, and this gathers their inputs.
 
 pub(super) mod convergence;
+pub(crate) mod drain;
 pub(super) mod edits;
 pub(super) mod identity;
+pub(crate) mod own_routes;
 pub(super) mod parsing;
 pub(super) mod peer_edits;
 pub(super) mod preview;
@@ -92,15 +94,13 @@ impl Api {
         if old.config.nodes.len() == 1 && new.nodes.len() > 1 {
             self.require_leave_to_grow().await?;
         }
-        if !matches!(terms, Terms::Rollback { .. }) {
+        if terms.can_wait() {
             self.handle.submit(Change::CheckDisks).await??;
             self.require_room_on_disks(&old.config, new).await?;
         }
         // A rollback must not wait for a node that does not answer.
         let diff = match self.diff(&old.config, new).await {
-            Err(_) if matches!(terms, Terms::Rollback { .. }) => {
-                diff_without_asking(&old.config, new)
-            }
+            Err(_) if !terms.can_wait() => diff_without_asking(&old.config, new),
             diff => diff?,
         };
         (self.prepare_all(new, matches!(terms, Terms::Usual { .. }))).await?;
@@ -125,11 +125,10 @@ impl Api {
         (outcome.revision, outcome.time_s) = (revision, Some(time_s));
         outcome.last_edit = last_edit;
         match self.handle.order(change, forced).await? {
-            Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback { .. }) => {
-                outcome.unsaved = true
-            }
+            Err(Refusal::NotSaved) if !terms.can_wait() => outcome.unsaved = true,
             result => result?,
         }
+        outcome.index = self.index_of(outcome.version).await;
         let caveat = if outcome.unsaved { ", NOT SAVED" } else { "" };
         audit::note_result(format!("version {}{caveat}", outcome.version));
         Ok(outcome)
@@ -243,13 +242,23 @@ impl Api {
             .await
     }
 
+    /// The entry that made the text of `version`, which this node has applied, or that of a later one.
+    async fn index_of(&self, version: u64) -> Option<u64> {
+        let map = self.handle.status().await.ok()?.map?;
+        (map.settings_version >= version).then(|| map.policy_index().0)
+    }
+
     /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
     async fn keep(&self, old: &Running) -> Reply<Outcome> {
         self.require_speaking().await?;
         old.require_confirmed()?;
         self.handle.submit(Change::CheckDisks).await??;
         match self.in_force().await?.version {
-            current if current == old.version => Ok(outcome(old, Diff::default(), false)),
+            current if current == old.version => {
+                let mut outcome = outcome(old, Diff::default(), false);
+                outcome.index = self.index_of(current).await;
+                Ok(outcome)
+            }
             current => Err(Refusal::Conflict { current })?,
         }
     }
@@ -280,6 +289,20 @@ async fn keep_disabled(
     aside(edit).await?
 }
 
+/// `new` with the drains and routes that must stay, and without routes that have expired. Also which have stayed.
+async fn keep_orders(
+    old: &Running,
+    source: &Source,
+    new: Arc<Config>,
+) -> Result<(Arc<Config>, Vec<String>), Failure> {
+    let (held, in_force) = (old.kept_orders(source), old.config.clone());
+    let edit = move || {
+        let edited = new.with_orders_of(&in_force, &held, crate::clock::unix_time())?;
+        Ok(edited.map_or((new, Vec::new()), |(config, kept)| (config.share(), kept)))
+    };
+    aside(edit).await?
+}
+
 /// The changes by others that a file would undo.
 async fn undone_by(
     asked: &Proposal,
@@ -301,6 +324,7 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         version: old.version + u64::from(applied),
         revision: old.history.current(old.version).revision,
         time_s: old.history.time_s,
+        index: None,
         applied,
         unsaved: false,
         underway: false,
@@ -310,6 +334,7 @@ fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
         overwrites: Vec::new(),
         kept_addresses: Vec::new(),
         kept_disabled: Vec::new(),
+        kept_orders: Vec::new(),
         also_ends: Vec::new(),
         still_admitted: Default::default(),
         undoes: Vec::new(),
@@ -370,7 +395,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
     let (new, kept_disabled) = keep_disabled(&old, &asked.source, new).await?;
+    let (new, kept_orders) = keep_orders(&old, &asked.source, new).await?;
     let with_kept = |mut outcome: Json<Outcome>| {
+        outcome.kept_orders = kept_orders;
         (outcome.kept_addresses, outcome.kept_disabled) = (kept_addresses, kept_disabled);
         outcome
     };
@@ -459,6 +486,7 @@ pub(super) async fn confirm(
         .await
 }
 
+/// Undoes an unconfirmed change, and removes expired routes.
 /// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the
 /// others try too, and the log takes only the first. A cluster that has just formed serves no peer before that.
 pub(super) async fn roll_back_when_due(api: Api) {
@@ -466,15 +494,27 @@ pub(super) async fn roll_back_when_due(api: Api) {
     let attempt = async |view: View| {
         let running = api.running(&view.map)?;
         let (leader, serving) = (view.status.leader, || view.map.in_service());
-        if view.time_left(&running) != Some(Duration::ZERO) {
-            let clearance = Clearance::of(&view.map);
-            if serving().next().is_none() {
-                (api.handle
-                    .on_member(move |it, _| it.set_clearance(clearance)))
-                .await?;
+        let is_my_turn = || lock(&timer).is_my_turn(running.version, leader, serving(), now());
+        let may_serve = if view.time_left(&running) == Some(Duration::ZERO) {
+            if is_my_turn() {
+                _ = api.undo(&running).await?;
             }
-        } else if lock(&timer).is_my_turn(running.version, leader, serving(), now()) {
-            _ = api.undo(&running).await?;
+            false
+        } else if own_routes::are_due_to_expire(&running, &view.map) {
+            // A route that stays too long does less harm than a cluster that never serves.
+            let complain = |error: &Failure| warn!(%error, "cannot remove expired routes yet");
+            is_my_turn()
+                && (api.expire_routes(&running).await)
+                    .inspect_err(complain)
+                    .is_err()
+        } else {
+            true
+        };
+        if may_serve && serving().next().is_none() {
+            let clearance = Clearance::of(&view.map);
+            (api.handle
+                .on_member(move |it, _| it.set_clearance(clearance)))
+            .await?;
         }
         Ok::<_, Failure>(serving().next().map_or(STATUS_POLL, |_| RETRY_AFTER))
     };

@@ -23,6 +23,7 @@ async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (Stat
         }
         (_, "/v1/peers") => json!([]),
         (_, "/v1/tokens") => json!({"name": "alice", "role": "read"}),
+        ("put", _) if path.contains("own-routes") => json!({"next_hop": "192.0.2.254"}),
         ("put", _) => json!({"group": "g"}),
         _ => json!({"name": "n9", "address": "10.0.0.9:7179"}),
     };
@@ -56,6 +57,8 @@ async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
             .replace("{length}", "30")
             .replace("{name}", "n2"))
         .replace("/v1/history", "/v1/history?prefix=10.0.0.0/8")
+        .replace("{index}", "0")
+        .replace("/own-routes", "/own-routes?prefix=10.0.0.0/8")
         .replace("/explain", "/explain?prefix=10.0.0.0/8")
         .replace("/why", "/why?prefix=10.0.0.0/8&to=192.0.2.7");
         let node = turn % 3;
