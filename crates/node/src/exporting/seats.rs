@@ -13,10 +13,14 @@ use crate::bus::Threads;
 /// So many groups are not worth waking another thread.
 pub(super) const FEW_GROUPS: usize = 4;
 
+/// Light groups of any kind fill an encoder up to this, as each encoder reads all rows. More would make passes long.
+const LIGHT_TOGETHER: usize = 8;
+
 /// The place of one update group, for as long as a session holds it.
 pub(super) struct Seat {
     pub(super) encoder: usize,
     sharing_class: u64,
+    is_light: bool,
 }
 
 /// By the fingerprint of the update group.
@@ -45,6 +49,7 @@ impl Seats {
             group,
             class,
             together,
+            is_light,
         }: Sharing,
         encoders: usize,
     ) -> Arc<Seat> {
@@ -53,9 +58,11 @@ impl Seats {
         }
         self.trim();
         let (mut loads, mut alike) = (vec![0; encoders], vec![0; encoders]);
+        let mut light = vec![0; encoders];
         let seats = self.0.values().filter_map(Weak::upgrade);
         for seat in seats.filter(|it| it.encoder < encoders) {
             loads[seat.encoder] += 1;
+            light[seat.encoder] += usize::from(seat.is_light);
             alike[seat.encoder] += usize::from(seat.sharing_class == class);
         }
         let choice = if self.0.len() < FEW_GROUPS {
@@ -63,10 +70,17 @@ impl Seats {
         } else {
             encoders
         };
-        let best = (0..choice).min_by_key(|&it| (alike[it] % together == 0, loads[it]));
+        let best = (0..choice).min_by_key(|&at| {
+            let is_mixed_and_full =
+                is_light && alike[at] < loads[at] && loads[at] >= LIGHT_TOGETHER;
+            let joins_kin = alike[at] % together > 0 && !is_mixed_and_full;
+            let joins_others = is_light && light[at] > 0 && loads[at] < LIGHT_TOGETHER;
+            (!joins_kin, !joins_others, loads[at])
+        });
         let seat = Arc::new(Seat {
             encoder: best.expect("there is an encoder"),
             sharing_class: class,
+            is_light,
         });
         self.0.insert(group, Arc::downgrade(&seat));
         seat
@@ -82,6 +96,7 @@ mod tests {
             group,
             class,
             together: 8,
+            is_light: false,
         }
     }
 
@@ -97,6 +112,18 @@ mod tests {
         assert_eq!(loads(0..4), [4, 0, 0]);
         assert_eq!(loads(0..30), [10, 10, 10]);
         assert_eq!(loads([7; 10].into_iter()), [8, 2, 0]);
+    }
+
+    #[test]
+    fn light_groups_fill_one_encoder_after_another() {
+        let mut seats = Seats::default();
+        let light = |it| Sharing {
+            is_light: true,
+            ..of(it, it)
+        };
+        let taken = Vec::from_iter((0..12).map(|it| seats.take(light(it), 3)));
+        let loads = [0, 1, 2].map(|at| taken.iter().filter(|it| it.encoder == at).count());
+        assert_eq!(loads, [8, 4, 0]);
     }
 
     #[test]

@@ -7,8 +7,13 @@ use guard::Bug;
 use hashbrown::{HashMap, HashSet};
 use ids::LogIndex;
 
-use super::{adj_rib_out::View, cache::Name, sieve::Sieve, update_group::UpdateGroup};
+use super::{
+    adj_rib_out::View, cache::Name, milestones::Stride, sieve::Sieve, update_group::UpdateGroup,
+};
 use crate::{Position, Span, limits::IDLE_TRIMS};
+
+/// A second, in which a slow reader asks about twice.
+const STRIDING_TRIMS: u8 = 4;
 
 /// Whether encoding for a group has failed whatever the route.
 pub(super) enum Health {
@@ -25,6 +30,8 @@ pub(super) struct GroupState {
     pub(super) frontier: (LogIndex, Position),
     /// Whether one of its steps has been too long since the last trim, and between the last two.
     pub(super) was_cut: [bool; 2],
+    /// For how many more trims its slow readers are expected to take each kind of [`Stride`].
+    strides: [u8; 3],
     idle_trims: u64,
 }
 
@@ -58,6 +65,7 @@ impl Groups {
                 health: Health::Sound,
                 frontier: Default::default(),
                 was_cut: [false; 2],
+                strides: [0; 3],
                 idle_trims: 0,
             }
         });
@@ -94,7 +102,7 @@ impl Groups {
         self.expected.clear();
     }
 
-    /// The other groups of its sharing class that will ask for this step of `group` in a moment: they
+    /// The other groups of its company that will ask for this step of `group` in a moment: they
     /// have set out from the same place, or have had all before it encoded.
     pub(super) fn companions(&self, group: &UpdateGroup, name: &Name) -> Vec<Arc<UpdateGroup>> {
         let is_sound = |state: &&GroupState| matches!(state.health, Health::Sound);
@@ -134,10 +142,23 @@ impl Groups {
         others.cloned().collect()
     }
 
+    /// Notes that a slow reader of a group takes a stride.
+    pub(super) fn note_stride(&mut self, group: &Arc<UpdateGroup>, stride: Stride) {
+        self.meet(group).strides[stride as usize] = STRIDING_TRIMS;
+    }
+
+    /// The others of a group's company whose slow readers have lately taken such strides, and so will ask for the same.
+    pub(super) fn striding(&self, group: &UpdateGroup, stride: Stride) -> Vec<Arc<UpdateGroup>> {
+        let mut others = self.whole_company(group);
+        others.retain(|it| self.states[&it.fingerprint()].strides[stride as usize] > 0);
+        others
+    }
+
     /// Forgets those that no session has, and that have not been asked for lately.
     pub(super) fn trim(&mut self) {
         self.states.retain(|_, state| {
             (state.idle_trims, state.was_cut) = (state.idle_trims + 1, [false, state.was_cut[0]]);
+            state.strides = state.strides.map(|left| left.saturating_sub(1));
             let stays = state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1;
             if !stays {
                 self.sieve.remove(&state.group);

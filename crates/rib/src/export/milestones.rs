@@ -2,7 +2,7 @@
 //!
 //! Peers that read at different speeds never ask at the same moment, so a step to the present is encoded for one of them alone.
 //! A milestone is an index that the exporter fixes twice a second. The steps between two of them stay the same however late a
-//! peer comes, so an update group has them encoded once, and they cross a standby's link once. A peer that falls further behind
+//! peer comes, so they are encoded once, for all light update groups together, and they cross a standby's link once. A peer that falls further behind
 //! takes longer strides, in which more changes merge. One that falls behind the oldest milestone merges all that it has missed.
 //!
 //! These are ordinary steps and ordinary views, which the `low_watermark` waits for. So no other node need know a milestone,
@@ -37,6 +37,17 @@ pub enum Following {
     WhileBehind,
     /// It reads too slowly to keep up with the present, so it waits at the last one for the next.
     Always,
+}
+
+/// How a step to a milestone begins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stride {
+    /// At the milestone before it.
+    Short,
+    /// At the end of the last long stride.
+    Long,
+    /// At a view that few peers have.
+    Joining,
 }
 
 #[derive(Clone, Copy)]
@@ -84,7 +95,7 @@ impl Milestones {
     }
 
     /// Where a range goes from an index, if some later milestone is not before `oldest`.
-    fn next_after(&mut self, from: LogIndex, oldest: LogIndex) -> Option<LogIndex> {
+    fn next_after(&mut self, from: LogIndex, oldest: LogIndex) -> Option<(LogIndex, Stride)> {
         let all = &mut self.all;
         let next = all.partition_point(|milestone| milestone.index <= from);
         let first = next.max(all.partition_point(|milestone| milestone.index < oldest));
@@ -97,10 +108,15 @@ impl Milestones {
             Some(_) => None,
             None => (first..all.len()).rfind(ends_stride),
         };
+        let stride = match last_passed {
+            Some(at) if all[at].index == from && far.is_some_and(|far| far > first) => Stride::Long,
+            Some(at) if all[at].index == from => Stride::Short,
+            _ => Stride::Joining,
+        };
         let newest = all.back()?.number;
         let milestone = all.get_mut(far.unwrap_or(first))?;
         (milestone.used_at, self.used_at) = (newest, Some(newest));
-        Some(milestone.index)
+        Some((milestone.index, stride))
     }
 }
 
@@ -144,14 +160,15 @@ impl Pull<'_> {
         // A configuration may not be applied to routes that were gone before it.
         let oldest =
             (self.pace.oldest.max(lane.source.whole_from())).max(lane.last_change.in_force_by);
-        let Some(index) = self.steps.milestones.next_after(view.index, oldest) else {
+        let Some((index, stride)) = self.steps.milestones.next_after(view.index, oldest) else {
             return match self.pace.following {
                 Following::Always => Progress::Waiting,
                 _ => Progress::Left,
             };
         };
         let past = self.past(lane, view);
-        let Some((verdict, span)) = self.find_step(lane, &past, range, index) else {
+        self.steps.groups.note_stride(&lane.rules.group, stride);
+        let Some((verdict, span)) = self.find_step(lane, &past, range, (index, stride)) else {
             self.tally.is_cut_short = true;
             return Progress::Waiting;
         };
@@ -175,7 +192,7 @@ impl Pull<'_> {
         lane: &Lane<'_>,
         past: &Past,
         range: Span,
-        until: LogIndex,
+        (until, stride): (LogIndex, Stride),
     ) -> Option<(Verdict, Span)> {
         let (source, kind) = (lane.source, (Scope::Until(until), Takers::Unfiltered));
         let whole = lane.step(past, kind, slice::from_ref(&range), source.changed());
@@ -192,7 +209,7 @@ impl Pull<'_> {
         loop {
             let mut step = lane.step(past, kind, slice::from_ref(&span), source.changed());
             (step.most_bytes, step.is_near) = (self.pace.step_bytes, false);
-            step.is_to_milestone = true;
+            step.stride = Some(stride);
             match self.between_views(&step, Some(work))? {
                 Verdict::Cut(at) => span.end = at,
                 verdict => return Some((verdict, span)),

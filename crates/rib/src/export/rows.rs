@@ -125,6 +125,9 @@ impl<'t, F: TableFormat> Rows<'t, F> {
 /// What looking at one row costs, as so many bytes read.
 pub(super) const ROW_BYTES: usize = 64;
 
+/// Hashing or comparing so many bytes costs about as much as running a policy over one.
+pub(super) const SKIMMED_PER_READ: usize = 8;
+
 /// The work that has gone into some chunks.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Cost {

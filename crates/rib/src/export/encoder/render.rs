@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use config::Destination;
 
-use super::{Encoder, Offer, Quarantined, Rendered, SKIMMED_PER_READ};
+use super::{Encoder, Offer, Quarantined, Rendered};
 use crate::Path;
 use crate::export::draft::FormNumber;
-use crate::export::rows::Level;
+use crate::export::matrix::Matrix;
+use crate::export::rows::{Level, SKIMMED_PER_READ};
 use crate::export::update_group::{Admitted, UpdateGroup};
 use crate::family::{TableFormat, spread};
 
@@ -21,7 +22,8 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         level: &Level<'a, F::Payload>,
     ) -> Result<Range<u32>, Quarantined> {
         self.read += group.cost_of_key();
-        let class = group.class::<F>(key) ^ group.fingerprint();
+        let key_class = group.class::<F>(key);
+        let class = key_class ^ group.fingerprint();
         let name = (level.id, class);
         let at = (spread(u64::from(level.id) ^ class) >> 48) as usize & (self.decisions.len() - 1);
         if self.decisions[at].0 == name {
@@ -31,7 +33,12 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         if !group.may_send::<F>(key) {
             return Ok(0..0);
         }
-        if !decision.is_single() {
+        if let Some(mut matrix) = self.matrix.take_if(|_| !decision.is_single()) {
+            let rendered = self.render_by(&mut matrix, group, (key, key_class), level);
+            self.read += std::mem::take(&mut matrix.read);
+            self.matrix = Some(matrix);
+            rendered?;
+        } else if !decision.is_single() {
             self.render_ranked(group, key, (level, class))?;
         } else if let Some(path) = &decision.best() {
             self.check(path)?;
@@ -40,6 +47,23 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         }
         self.decisions[at] = (name, first..self.paths.len() as u32);
         Ok(first..self.paths.len() as u32)
+    }
+
+    #[inline]
+    fn render_by(
+        &mut self,
+        matrix: &mut Matrix<'a, F::Payload>,
+        group: &UpdateGroup,
+        (key, class): (&F::Key, u64),
+        level: &Level<'a, F::Payload>,
+    ) -> Result<(), Quarantined> {
+        for at in matrix.selection(level).picks() {
+            let (pick, path) = matrix.pick(at);
+            self.check(&path)?;
+            let form = matrix.form(pick.path, (key, class), &mut self.draft);
+            self.add_path(group, key, &path, (form, pick.path_id, Some(pick.payload)));
+        }
+        Ok(())
     }
 
     fn render_ranked(

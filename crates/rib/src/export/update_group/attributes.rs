@@ -74,12 +74,18 @@ impl UpdateGroup {
         route: &Route<F>,
         path: &Path<'a>,
     ) -> Option<Cow<'a, [u8]>> {
+        self.sent_attributes_by(route, path, &mut Attributes::default())
+    }
+
+    /// The same, with room in which to parse them.
+    pub(in crate::export) fn sent_attributes_by<'a, F: TableFormat>(
+        &self,
+        route: &Route<F>,
+        path: &Path<'a>,
+        scratch: &mut Attributes,
+    ) -> Option<Cow<'a, [u8]>> {
         self.may_send::<F>(&route.key).then_some(())?;
-        let attrs = self.attributes(
-            Destination::of::<F>(&route.key),
-            path,
-            &mut Attributes::default(),
-        )?;
+        let attrs = self.attributes(Destination::of::<F>(&route.key), path, scratch)?;
         let room = Route::<F>::room(self.family, &attrs, &self.dialect);
         (len_with_id(route) <= room && route.suits(&self.dialect)).then_some(attrs)
     }
