@@ -155,6 +155,7 @@ impl Floods {
         let own = Account {
             room: self.room(),
             postponed: shards.postponed(),
+            most_overrun: self.debt.own_overrun() * usize::from(self.first_load.is_under_way()),
         };
         self.tell(own, view, mesh);
         let postponed = self.debt.total(view.map.in_service()).postponed;

@@ -17,9 +17,12 @@ use serde::{Deserialize, Serialize};
 
 /// Export may then fall to half of its speed, and still keep P3.
 const MOST_DEBT: Duration = Duration::from_secs(15);
-/// A [first load](super::first_load) that has overrun that goes on only if export's best rate would send it in this time.
-/// Export has kept up only half of that rate, and the rest of P3's time is for deciding.
-const MOST_OVERRUN: Duration = Duration::from_secs(12);
+/// A [first load](super::first_load) that has overrun that goes on only if the nodes' mean best rate would send it in
+/// this time. Export keeps up about three quarters of that rate, and the rest of P3's time is for deciding.
+const MOST_OVERRUN: Duration = Duration::from_secs(16);
+/// The first seconds of a load give like nodes rates that differ fourfold. So a node is taken to be up to so many
+/// times as fast as it has shown, if the others are.
+const NOISE: usize = 2;
 /// So many routes are allowed whatever has been measured. They take 16 s at 4,000 a second.
 const LEAST_ROOM: usize = 1 << 16;
 /// A tick in which peers lacked fewer routes shows the demand, and not the capacity.
@@ -79,6 +82,8 @@ pub(crate) struct Account {
     pub(crate) room: usize,
     /// How many its own shards postpone.
     pub(crate) postponed: usize,
+    /// How many take [`MOST_OVERRUN`] at the best rate that it has shown in a first load, or zero.
+    pub(crate) most_overrun: usize,
 }
 
 impl Default for Account {
@@ -86,6 +91,7 @@ impl Default for Account {
         Account {
             room: LEAST_ROOM,
             postponed: 0,
+            most_overrun: 0,
         }
     }
 }
@@ -94,7 +100,9 @@ impl Account {
     /// Whether it differs enough from what the others were `told`.
     pub(crate) fn is_news(self, told: Account) -> bool {
         let differs = |a: usize, b: usize| a.abs_diff(b) > a.min(b) / 16;
-        differs(self.room, told.room) || differs(self.postponed, told.postponed)
+        differs(self.room, told.room)
+            || differs(self.postponed, told.postponed)
+            || differs(self.most_overrun, told.most_overrun)
     }
 }
 
@@ -184,6 +192,7 @@ impl ExportDebt {
         let total = accounts.reduce(|a, b| Account {
             room: a.room.min(b.room),
             postponed: a.postponed + b.postponed,
+            ..a
         });
         total.unwrap_or_default()
     }
@@ -195,9 +204,15 @@ impl ExportDebt {
     }
 
     /// How many routes take [`MOST_OVERRUN`] at the best rate that this flood has shown.
-    pub(crate) fn most_overrun(&self) -> usize {
+    pub(crate) fn own_overrun(&self) -> usize {
         let rates = (self.groups.iter()).filter_map(|it| it.best.routes_per_s(it.sessions));
         (rates.fold(0.0, f64::max) * MOST_OVERRUN.as_secs_f64()) as usize
+    }
+
+    /// How many routes a first load may have that overruns its room, as far as this node's clients are concerned.
+    pub(crate) fn most_overrun(&self) -> usize {
+        let told = self.accounts.values().map(|account| account.most_overrun);
+        weigh_overrun(self.own_overrun(), told)
     }
 
     pub(crate) fn sessions(&self) -> usize {
@@ -207,6 +222,12 @@ impl ExportDebt {
     pub(crate) fn has_first_tables(&self) -> bool {
         self.groups.iter().any(|meter| meter.has_first_table)
     }
+}
+
+fn weigh_overrun(own: usize, all: impl Iterator<Item = usize>) -> usize {
+    let known = Vec::from_iter(all.filter(|&routes| routes > 0));
+    let mean = known.iter().sum::<usize>() / known.len().max(1);
+    mean.min(NOISE * own)
 }
 
 impl Meter {
@@ -451,6 +472,14 @@ mod tests {
         assert_eq!(best(&bench), Some(100));
         bench.sessions *= 4;
         assert_eq!(best(&bench), Some(25));
+    }
+
+    /// Bug 2200. These are the thousands of routes a second that six like nodes showed.
+    #[test]
+    fn one_unlucky_sample_stops_no_overrun_and_a_node_that_is_far_slower_does() {
+        let all = [57, 168, 207, 96, 100, 97, 0];
+        let allowed = [57, 207, 20, 0].map(|own| weigh_overrun(own, all.into_iter()));
+        assert_eq!(allowed, [114, 120, 40, 0]);
     }
 
     #[test]
