@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::authorship::Edits;
 use crate::splice::Splice;
+use crate::tokens::Tokens;
 
 const KEPT_VERSIONS: usize = 20;
 /// Older versions are dropped beyond this, though never the one just replaced.
@@ -108,6 +109,9 @@ pub struct History {
     former: Vec<(String, NodeAddress)>,
     /// An earlier release drops this, and may have dropped those too.
     has_all_former: bool,
+    /// The API's named tokens. An earlier release drops these.
+    #[serde(skip_serializing_if = "Tokens::is_empty")]
+    pub tokens: Tokens,
     /// Who changed which settings.
     #[serde(skip_serializing_if = "Edits::is_empty")]
     pub edits: Edits,
@@ -115,6 +119,9 @@ pub struct History {
     /// as that can be rolled back. An earlier release did not write this.
     #[serde(skip_serializing_if = "Option::is_none")]
     held_peers: Option<BTreeSet<IpAddr>>,
+    /// The drains and own routes in force that commands have made, and not files. An earlier release drops this.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub held_orders: BTreeSet<String>,
 }
 
 impl History {
@@ -207,9 +214,11 @@ impl History {
             repeats: Vec::new(),
             spliced: Vec::new(),
             former: self.former.clone(),
+            tokens: self.tokens.clone(),
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
             held_peers: Some(self.held_peers()),
+            held_orders: self.held_orders.clone(),
         }
     }
 
@@ -457,6 +466,30 @@ mod tests {
             assert_eq!(former_nodes(saved)[0].0, "n3", "{name}");
             assert_eq!(history.held_peers(), [[198, 19, 0, 9].into()].into());
         }
+    }
+
+    /// `SAVE_DISK=FILE drains_and_own_routes.py` has stored it.
+    #[test]
+    fn a_real_disk_keeps_its_drains_and_own_routes() {
+        let bytes = include_bytes!("../../cluster/tests/disks/format-4-orders.state");
+        let file = cluster::DiskFile::decode(bytes).unwrap();
+        let config = Config::parse(&file.settings().text).unwrap();
+        let held = History::decode(&file.settings().history).held_orders;
+        assert_eq!(held, config.orders(&config).map(|it| it.0).collect());
+        assert_eq!(
+            Vec::from_iter(held).join("; "),
+            "peer drain 198.19.0.1; route add 2001:db8:bad::/48; \
+             route add ipv4-flowspec:dst=203.0.113.7/32,proto=17,sport=123"
+        );
+        let [prefix, rule] = &Vec::from_iter(config.routes.values())[..] else {
+            panic!("{:?}", config.routes);
+        };
+        assert_eq!(prefix.keys.communities, ["blackhole", "65000:1:2"]);
+        assert_eq!(
+            (prefix.keys.local_pref, rule.keys.rate_limit),
+            (Some(200), Some(0))
+        );
+        assert!(prefix.expires.is_some() && rule.expires.is_none());
     }
 
     /// Bug 1277.

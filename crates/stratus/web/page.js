@@ -213,6 +213,7 @@ async function refreshEvents() {
 }
 
 const linkTo = (address) => Object.assign(element("a", "", address), { href: `#peer=${address}` });
+const stateOf = ({ state, drained }) => element("span", drained ? "drained" : state, drained ? `${state}, drained` : state);
 const shownPeer = () => location.hash.match(/^#peer=([0-9a-fA-F.:]+)$/)?.[1];
 const when = (time_ms) => new Date(time_ms).toLocaleString("en-GB");
 const askForLines = async (path) =>
@@ -240,12 +241,12 @@ async function refreshPeer() {
     ...session.families_only_it_offers.map((family) => `${family} (only the peer offers it)`),
   ];
   const facts = [
-    ["State", element("span", peer.state, peer.state)], ["Description", peer.description], ["Group", peer.group],
+    ["State", stateOf(peer)], ["Description", peer.description], ["Group", peer.group],
     ["Flaps", number(peer.flaps)], ["Last error", peer.last_error && `${peer.last_error} (${when(peer.last_error_time_ms)})`],
     ["Refused SYN", peer.refused_connection], ["Held down", peer.hold_down?.reason],
     ["Up", duration(session?.uptime_s)], ["AS", session?.asn], ["Router id", session?.router_id],
     ["Hold time", session?.hold_time_s], ["Families", session?.families.join(", ")], ["Not agreed", unagreed?.join(", ")],
-    ["Capabilities", session?.capabilities.join(", ")], ["TCP-MD5", session?.key], ["Owner", peer.owner],
+    ["Capabilities", session?.capabilities.join(", ")], ["Signed with", session?.key], ["Owner", peer.owner],
     ["Churn", session && `${number(session.counters.churn_per_minute)} routes in the last minute`],
     ["Counters", session?.counters.begin_at_hand_over ? "begin at the hand-over, as the release before did not count" : null],
   ];
@@ -288,7 +289,7 @@ async function refreshPeers() {
   const headings = ["Address", "AS", "Group", "State", "Up", "Routes", "Messages in", "out", "Churn/min", "Lag", "Owner",
     "Standbys", "Moves", "Flaps", "Note"];
   fill("peers", headings, peers.map(({ session, ...peer }) => [
-    linkTo(peer.address), session?.asn, peer.group, element("span", peer.state, peer.state), duration(session?.uptime_s),
+    linkTo(peer.address), session?.asn, peer.group, stateOf(peer), duration(session?.uptime_s),
     number(session?.routes), number(session?.counters.received.messages), number(session?.counters.sent.messages),
     number(session?.counters.churn_per_minute), session && `${session.lag_s.toFixed(1)} s`, peer.owner, peer.standbys.join(", "),
     session?.moves, number(peer.flaps),
@@ -296,11 +297,60 @@ async function refreshPeers() {
   ]));
 }
 
+async function refreshOwnRoutes() {
+  const all = await (await ask("v1/own-routes")).json();
+  byId("originated").hidden = !all.length;
+  byId("own-count").textContent = all.length > LISTED_PEERS ? `the first ${LISTED_PEERS} of ${number(all.length)}` : all.length;
+  const action = (bytes) => (bytes == null ? null : bytes ? `limit to ${bytesPerSecond(bytes)}` : "discard");
+  fill("own-routes", ["Route", "Next hop", "Action", "Communities", "Expires"], all.slice(0, LISTED_PEERS).map(({ prefix, keys }) =>
+    [prefix, keys.next_hop, action(keys.rate_limit), keys.communities.join(" "), keys.expires ? when(keys.expires) : "never"]));
+}
+
 async function refreshCollectors() {
   const all = await (await ask("v1/bmp")).json();
   byId("bmp").hidden = !all.length;
   fill("collectors", ["Address", "State", "Speaker", "Peers", "Routes", "Lag", "Last error"], all.map((it) =>
     [it.address, it.state, it.speaker, number(it.peers), number(it.routes), `${it.lag_s.toFixed(1)} s`, it.last_error]));
+}
+
+// The past of routes
+
+function coverage({ since_ms, begins, forgotten }) {
+  const beginning = {
+    cluster: "with this cluster", node: "when this node joined", budget: "where its budget ends",
+  };
+  const lost = forgotten.length &&
+    `There was no room for ${number(sum(forgotten.map((it) => it.changes)))} changes between ${when(forgotten[0].from_ms)} and ` +
+    `${when(forgotten.at(-1).until_ms)}, so prefixes may have had more.`;
+  return [`The history begins ${beginning[begins]}${since_ms ? `, at ${when(since_ms)}` : ""}.`, lost].filter(Boolean).join(" ");
+}
+
+async function refreshChurn() {
+  const last_s = byId("churn-period").value;
+  const churn = await (await ask(`v1/churn?last_s=${last_s}`)).json();
+  if (last_s !== byId("churn-period").value) return;
+  const peak = (series) => number(Math.round((Math.max(...series) * 60000) / churn.step_ms));
+  const figures = ({ changes, series }) => [number(changes), peak(series), sparkline(series)];
+  const lookUp = (prefix) => Object.assign(element("a", "", prefix), {
+    href: `#${encodeURI(prefix).replaceAll("@", "%40")}`,
+    onclick: () => ([byId("prefix").value, byId("viewer").value] = [prefix, ""], explain(), byId("glass").scrollIntoView({ block: "nearest" })),
+  });
+  byId("churn-total").textContent = `${number(churn.changes)} changes of best path, at most ${peak(churn.series)} a minute`;
+  byId("churn-all").replaceChildren(sparkline(churn.series));
+  const headings = ["Changes", "Peak/min", "Rate"];
+  fill("churn-prefixes", ["Prefix", ...headings], churn.prefixes.map((it) => [lookUp(it.prefix), ...figures(it)]));
+  fill("churn-peers", ["Peer", ...headings], churn.peers.map((it) => [linkTo(it.peer), ...figures(it)]));
+  byId("churn-note").textContent = coverage(churn.coverage);
+}
+
+async function showHistory(prefix) {
+  const past = await (await ask(`v1/history?${new URLSearchParams({ prefix })}`)).json();
+  if (prefix !== byId("prefix").value.trim()) return;
+  fill("history", ["Changed", "Prefix", "Cause", "Was from", "Now from", "Path"], past.changes.reverse().map(({ best, ...it }) => [
+    element("span", "quiet", when(it.time_ms)), it.prefix, it.causes.join(", ").replaceAll("-", " "), it.was_from, best?.from,
+    (best?.as_path ?? "withdrawn") + (it.merged ? ` (the last of ${number(it.merged + 1)} merged changes)` : ""),
+  ]));
+  byId("history-note").textContent = (past.earlier ? `${number(past.earlier)} earlier changes are not listed. ` : "") + coverage(past.coverage);
 }
 
 function verdict({ prefix, to, verdict: { cause, reason } }) {
@@ -326,6 +376,9 @@ async function explain() {
   // A flowspec rule can have an `@` of its own.
   const parts = (to ? [prefix, to] : [prefix]).map((part) => encodeURI(part).replaceAll("@", "%40"));
   history.replaceState(null, "", `#${parts.join("@")}`);
+  fill("history", [], []);
+  byId("history-note").textContent = "";
+  showHistory(prefix).catch(() => {});
   try {
     const path = to ? `v1/why?${new URLSearchParams({ prefix, to })}` : `v1/explain?${new URLSearchParams({ prefix })}`;
     const answer = await (await ask(path)).json();
@@ -370,6 +423,7 @@ byId("glass").addEventListener("submit", (event) => {
   event.preventDefault();
   explain();
 });
+byId("churn-period").addEventListener("change", quietly(refreshChurn));
 byId("recount").addEventListener("click", countRoutes);
 addEventListener("hashchange", quietly(showPeer));
 if (shownPeer()) {
@@ -381,6 +435,8 @@ if (shownPeer()) {
 every(500, refreshSummary);
 every(1000, quietly(refreshEvents));
 every(2000, quietly(refreshPeers));
+every(3000, quietly(refreshChurn));
 every(2000, quietly(refreshFacts));
 every(2000, quietly(refreshPeer));
+every(2000, quietly(refreshOwnRoutes));
 every(2000, quietly(refreshCollectors));

@@ -2,7 +2,7 @@
 //! the configuration.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     time::Duration,
@@ -12,9 +12,9 @@ use bgp::{Family, Prefix};
 
 use crate::{
     backbone::Extras,
-    check::memory::BUDGET_MIB,
+    check::{memory::BUDGET_MIB, own_routes},
     features::{Feature, LONG_SEEDS},
-    network::{frame::KEYS, router},
+    network::{ao, frame::KEYS, router},
     peer::{BULK_REFUSAL, BfdFate},
     sieve::Sieve,
     time::{Dice, micros, seconds},
@@ -176,6 +176,9 @@ pub(crate) struct Revision {
     pub(crate) unused_cost: u32,
     /// A peer that is shut down, and what it is told.
     pub(crate) disabled: Option<(usize, String)>,
+    pub(crate) drained: BTreeSet<usize>,
+    /// The routes that the reflector originates, each with the number of the revision that added it.
+    pub(crate) own_routes: BTreeMap<u8, u32>,
     /// Export policies lack their sieves, as no peer is let in whose routes those would catch.
     pub(crate) omits_sieves: bool,
     /// The location and the number of paths of each peer that no longer has its first.
@@ -194,6 +197,11 @@ pub(crate) struct Revision {
 }
 
 impl Revision {
+    /// Whether a peer may have a session.
+    pub(crate) fn admits(&self, peer: usize) -> bool {
+        !self.unlisted.contains(&peer) && self.disabled.as_ref().is_none_or(|it| it.0 != peer)
+    }
+
     pub(crate) fn profile(&self, number: usize, mut peer: Profile) -> Profile {
         if let Some(&outlook) = self.moved.get(&number) {
             (peer.location, peer.add_path) = outlook;
@@ -228,6 +236,7 @@ pub(crate) struct Plan {
     pub(crate) has_bfd: bool,
     pub(crate) has_budget: bool,
     pub(crate) has_classes: bool,
+    pub(crate) has_orders: bool,
     pub(crate) changes_keys: bool,
     /// The router's next hops.
     pub(crate) vips: Vec<Ipv4Addr>,
@@ -285,7 +294,8 @@ impl Plan {
             has_bfd: has(Feature::Bfd),
             has_budget: has(Feature::Budget),
             has_classes: has(Feature::Classes),
-            changes_keys: has(Feature::Keys),
+            has_orders: has(Feature::Orders),
+            changes_keys: has(Feature::Keys) || has(Feature::Ao),
             vips,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -354,6 +364,10 @@ impl Plan {
             .filter(|_| plan.changes_keys)
         {
             peer.extras.signs = true;
+        }
+        for peer in plan.peers.iter_mut().filter(|_| has(Feature::Ao)) {
+            peer.extras.prefers_ao = dice.percent(70);
+            peer.extras.signs |= peer.extras.prefers_ao;
         }
         plan
     }
@@ -443,6 +457,16 @@ impl Plan {
             let peer = self.peers[*peer].end();
             format!(", disabled_peers = ['{peer}'], shutdown_messages.'{peer}' = '{message}'")
         });
+        let drained = Vec::from_iter(
+            revision
+                .drained
+                .iter()
+                .map(|&it| self.peers[it].end().to_string()),
+        );
+        let drained = match drained.is_empty() {
+            true => String::new(),
+            false => format!(", drained_peers = {drained:?}"),
+        };
         let deferral = (self.deferral_time).map_or(String::new(), |it| {
             format!(", deferral_time = {}", it.as_secs())
         });
@@ -456,7 +480,7 @@ impl Plan {
         let peers = Vec::from_iter((0..).zip(&self.peers).map(|(n, &p)| revision.profile(n, p)));
         let mut text = format!(
             "# {number}\n\
-             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{deferral} }}\n\
+             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled}{drained}{deferral} }}\n\
              policy.in.default = 'accept'\npolicy.in.term = [{import}]\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
              gateways = {gateways}\ndoors = {vips}\nwake_peers = {}\n",
@@ -466,11 +490,20 @@ impl Plan {
         if self.has_budget {
             line(format!("[memory]\nbudget_mib = {BUDGET_MIB}"));
         }
+        if !revision.own_routes.is_empty() {
+            line("[route]".into());
+            (revision.own_routes.iter())
+                .for_each(|(&it, &edition)| line(own_routes::entry(it, edition)));
+        }
         for &key in &revision.chain {
             line(format!(
                 "[key_chain.all.key.{key}]\npassword = '{}'",
                 KEYS[key]
             ));
+        }
+        if self.peers.iter().any(|it| it.extras.has_ao()) {
+            let first = revision.chain.is_empty().then_some(&0);
+            (revision.chain.iter().chain(first)).for_each(|&key| line(ao::key_toml(key)));
         }
         let policies = BTreeMap::from_iter(self.peers.iter().map(|it| (it.export_policy(), it)));
         for (name, peer) in policies {

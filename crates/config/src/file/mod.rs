@@ -5,6 +5,7 @@
 
 mod features;
 pub(crate) mod policy;
+mod route;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +19,11 @@ use serde::Deserialize;
 
 use crate::error::Mistake;
 use crate::{Mode, NextHop, Role, Secret};
-pub(crate) use features::{BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent};
+pub(crate) use features::{
+    BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent, SyslogKeys,
+};
 use policy::{AsSet, CommunitySet, Policy, PrefixSet};
+pub use route::RouteKeys;
 
 /// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
 pub const MOST_PATHS: u8 = 64;
@@ -128,6 +132,8 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) bmp: Vec<CollectorKeys>,
     #[serde(default)]
+    pub(crate) syslog: Vec<SyslogKeys>,
+    #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]
     pub(crate) igp: Igp,
@@ -136,6 +142,9 @@ pub(crate) struct File {
     pub(crate) group: BTreeMap<String, Group>,
     #[serde(default)]
     pub(crate) peer: Vec<Peer>,
+    /// The routes that the reflector originates, by prefix or flowspec rule. `stratus route` edits them.
+    #[serde(default)]
+    pub(crate) route: BTreeMap<At<String>, RouteKeys>,
     #[serde(default)]
     pub(crate) key_chain: BTreeMap<At<String>, KeyChain>,
     #[serde(default)]
@@ -163,6 +172,10 @@ pub(crate) struct Router {
     /// Peers that are kept down. `stratus peer disable` and `enable` edit this list.
     #[serde(default)]
     pub(crate) disabled_peers: Vec<IpAddr>,
+    /// Peers whose routes, in both directions, get the community `graceful-shutdown` and a LOCAL_PREF of 0
+    /// (RFC 8326). `stratus peer drain` and `undrain` edit this list.
+    #[serde(default)]
+    pub(crate) drained_peers: BTreeSet<IpAddr>,
     /// What disabled peers are told when their sessions end (RFC 9003), by address.
     #[serde(default)]
     pub(crate) shutdown_messages: BTreeMap<At<String>, String>,
@@ -338,14 +351,14 @@ pub(crate) struct DefaultOriginate {
     pub(crate) policy: Option<At<Names>>,
 }
 
-/// TCP-MD5 keys that are all accepted, so that peers can change theirs one by one.
+/// TCP-MD5 or TCP-AO keys that are all accepted, so that peers can change theirs one by one.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct KeyChain {
     /// One to three keys, by ids from 0 to 255.
     #[serde(default)]
     pub(crate) key: BTreeMap<At<String>, Key>,
-    /// The id of the key that we try first when we open a connection. Default: the highest.
+    /// The id of the key that we try first when we open a connection, and that TCP-AO asks the peer for. Default: the highest.
     pub(crate) preferred: Option<At<u8>>,
 }
 
@@ -357,6 +370,15 @@ pub(crate) struct Key {
     pub(crate) password: Option<At<Secret>>,
     /// A file that holds that secret, relative to this one. Other users must have no access to it.
     pub(crate) password_file: Option<At<String>>,
+    /// This makes it a TCP-AO key (RFC 5925). Default: it is a TCP-MD5 key.
+    #[schemars(with = "Option<String>", extend("enum" = ao::Algorithm::ALL))]
+    pub(crate) algorithm: Option<ao::Algorithm>,
+    /// The KeyID in our segments, which is the peer's RecvID. Default: the key's id.
+    pub(crate) send_id: Option<At<u8>>,
+    /// The KeyID in the peer's segments, which is its SendID. Default: the key's id.
+    pub(crate) receive_id: Option<At<u8>>,
+    /// Whether the MAC covers the other TCP options. Default: true.
+    pub(crate) include_options: Option<At<bool>>,
 }
 
 /// Settings that peers share.
@@ -385,6 +407,9 @@ pub(crate) struct Group {
     pub(crate) allowas_in: Option<At<u8>>,
     /// Send a VPN route back to the client that announced it, if it has the community `accept-own` (RFC 7611).
     pub(crate) accept_own: Option<At<bool>>,
+    /// Give a LOCAL_PREF of 0 to the routes that come with the community `graceful-shutdown` (RFC 8326).
+    #[serde(default)]
+    pub(crate) accept_graceful_shutdown: bool,
     /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
     #[serde(default)]
     pub(crate) vpls_block_in_key: bool,

@@ -13,7 +13,7 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use super::configuration::{convergence, peer_edits, show};
+use super::configuration::{convergence, drain, own_routes, peer_edits, show};
 use super::model::*;
 use super::nodes::stop;
 use super::peers::quarantine;
@@ -21,6 +21,7 @@ use super::routes::{counts, explain, listing, mrt, rpki_igp};
 use super::{Api, Failure, configuration, events, metrics, nodes, peers};
 
 const JSON: &str = "application/json";
+const DESCRIPTION: &str = "/v1/openapi.json";
 
 /// The web page needs nothing but these.
 const PAGE: [(&str, &str, &str); 4] = [
@@ -87,6 +88,16 @@ fn operations() -> Vec<Operation> {
             .query::<Disabling>().gives::<Outcome>(),
         op("post /v1/peers/{address}/enable", "Let a peer up again", convergence::enable)
             .query::<NoWait>().gives::<Outcome>(),
+        op("post /v1/peers/{address}/drain", "Make a peer a last resort, and wait until the clients hold the alternatives", drain::drain)
+            .query::<drain::Draining>().gives::<drain::Drained>(),
+        op("post /v1/peers/{address}/undrain", "End a peer's drain", drain::undrain)
+            .query::<NoWait>().gives::<Outcome>(),
+        op("get /v1/own-routes", "The routes that the reflector originates", own_routes::list)
+            .gives::<Vec<own_routes::OwnRoute>>(),
+        op("put /v1/own-routes", "Originate a route or a flowspec rule, or replace it", own_routes::add)
+            .query::<own_routes::RouteChange>().takes::<config::RouteKeys>().gives::<Outcome>(),
+        op("delete /v1/own-routes", "Stop originating one", own_routes::remove)
+            .query::<own_routes::RouteChange>().gives::<Outcome>(),
         op("get /v1/bmp", "The BMP collectors", super::bmp::list)
             .gives::<Vec<Collector>>(),
         op("get /v1/quarantine", "The peers and routes that have triggered bugs", quarantine::list)
@@ -99,6 +110,10 @@ fn operations() -> Vec<Operation> {
             .query::<ExplainQuery>().gives::<Explanation>(),
         op("get /v1/why", "Whether a peer is sent a route, and why not", explain::why)
             .query::<WhyQuery>().gives::<Explanation>(),
+        op("get /v1/history", "Each change of a route's best path, with its time, peer and cause", super::history::list)
+            .query::<HistoryQuery>().gives::<History>(),
+        op("get /v1/churn", "The prefixes and peers with the most changes of best path", super::history::churn)
+            .query::<ChurnQuery>().gives::<Churn>(),
         op("get /v1/policies", "How many routes match each term", counts::hits)
             .query::<HitsQuery>().gives::<PolicyHits>(),
         op("get /v1/rpki", "The RPKI caches, and the ROAs that cover a prefix", rpki_igp::rpki)
@@ -115,8 +130,16 @@ fn operations() -> Vec<Operation> {
             .query::<Confirmation>().gives::<Outcome>(),
         op("get /v1/config/history", "Versions, the newest first", configuration::history)
             .gives::<Vec<Revision>>(),
+        op("get /v1/receipts/{index}", "Wait until the clients have acknowledged a change", super::receipts::wait)
+            .query::<super::receipts::Patience>().gives::<super::receipts::Receipt>(),
         op("get /v1/audit", "Who has done what, the oldest first", super::audit::list)
             .gives::<Vec<super::Action>>(),
+        op("get /v1/tokens", "The named tokens", super::tokens::list)
+            .gives::<Vec<super::tokens::ListedToken>>(),
+        op("post /v1/tokens", "Make a named token", super::tokens::add)
+            .takes::<super::tokens::TokenRequest>().gives::<super::tokens::NewToken>(),
+        op("delete /v1/tokens/{name}", "Revoke a named token", super::tokens::remove)
+            .gives::<Outcome>(),
         op("post /v1/doctor", "Try what failover depends on", super::nodes::doctor::diagnose)
             .gives::<super::Diagnosis>(),
         op("post /v1/nodes", "Add a node", configuration::edits::add_node)
@@ -142,8 +165,14 @@ pub(super) fn requests() -> impl Iterator<Item = (&'static str, &'static str)> {
     operations().into_iter().map(|it| (it.method, it.path))
 }
 
+/// The same for what the description leaves out.
+#[cfg(test)]
+pub(super) fn files() -> impl Iterator<Item = (&'static str, &'static str)> {
+    (PAGE.iter().map(|it| it.0).chain([DESCRIPTION])).map(|path| ("get", path))
+}
+
 pub(super) fn router() -> Router<Api> {
-    let mut router = Router::new().route("/v1/openapi.json", get(async || Json(openapi())));
+    let mut router = Router::new().route(DESCRIPTION, get(async || Json(openapi())));
     for operation in operations() {
         router = router.route(operation.path, operation.handler);
     }
@@ -237,6 +266,7 @@ impl Operation {
         let (kind, reply) = self.reply;
         let mut description = json!({
             "summary": self.summary,
+            "x-role": self.method.to_uppercase().parse().ok().and_then(|it| super::http::roles::needed_for(&it, self.path)),
             "parameters": self.parameters(schemas),
             "responses": {
                 "200": { "description": "Done", "content": { kind: { "schema": reply(schemas) } } },

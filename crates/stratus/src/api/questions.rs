@@ -86,10 +86,13 @@ pub(super) enum Question {
     SecondAddress,
     /// When each of these paths was announced.
     Ages(Vec<PathName>),
+    RouteHistory(super::history::copy::Ask),
     /// Whether it is this node's turn to edit the configuration.
     MayEdit(NodeId),
     /// Ends that turn.
     HasEdited(NodeId),
+    /// How far its peers have come with a change. Each thread has an answer.
+    Receipt(node::receipt::Inquiry),
 }
 
 pub(crate) fn encode_for_outside(ask: outside::Ask) -> Bytes {
@@ -178,6 +181,12 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, deciding, move |w, _| w.paths(&selection, room)).await
         }
         Question::Ages(paths) => encode_answer(super::routes::ages::answer(handle, paths).await),
+        Question::RouteHistory(ask) => {
+            (super::history::copy::answer(api, ask).await).unwrap_or_default()
+        }
+        Question::Receipt(inquiry) => {
+            encode_answer(handle.on_workers(move |it, _| it.answer(&inquiry)).await)
+        }
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {
             from,

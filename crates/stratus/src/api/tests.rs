@@ -9,10 +9,13 @@ mod disks;
 mod identity;
 mod listings;
 mod loss_guard;
+mod orders;
 mod peer_edits;
 mod room;
+mod route_history;
 mod showing;
 mod stories;
+mod tokens;
 mod upgrade;
 mod waiting;
 

@@ -26,7 +26,7 @@ pub(super) struct Connection {
     #[arg(long, global = true, env = "STRATUS_API", value_name = "ADDRESS:PORT")]
     #[arg(default_value = "127.0.0.1:7180")]
     pub(super) api: SocketAddr,
-    /// For an API that is not on loopback: the folder with ca.pem, and admin.token or reader.token
+    /// For an API that is not on loopback: the folder with ca.pem, and the file token, admin.token or reader.token
     #[arg(long, global = true, env = "STRATUS_CREDENTIALS", value_name = "DIR")]
     pub(super) credentials: Option<PathBuf>,
     /// The node's Unix socket, through which local changes go. By default a node has it beside its
@@ -95,6 +95,8 @@ pub(super) enum Command {
         /// The peer that should have it
         peer: IpAddr,
     },
+    /// List each change of a route's best path, with its time, peer and cause
+    History(super::history::History),
     /// Show what has happened lately to nodes and sessions
     Events {
         /// Go on showing events as they happen
@@ -107,9 +109,12 @@ pub(super) enum Command {
     /// Check, compare and change the configuration
     #[command(subcommand)]
     Config(Configure),
-    /// Add and remove peers, reset a session, or keep a peer down
+    /// Add, remove and drain peers, reset a session, or keep a peer down
     #[command(subcommand)]
     Peer(Peer),
+    /// Originate blackholes and flowspec rules
+    #[command(subcommand)]
+    Route(super::own_routes::Route),
     /// Drain, add and remove nodes
     #[command(subcommand)]
     Node(Node),
@@ -121,6 +126,9 @@ pub(super) enum Command {
     Upgrade(super::upgrade::Upgrade),
     /// Wait until the node that is asked has joined the cluster, and is a standby for its share of the sessions
     Wait {
+        /// Wait instead until every client has acknowledged the change that returned this log index
+        #[arg(long, value_name = "NUMBER", conflicts_with = "redundant")]
+        index: Option<u64>,
         /// Also wait until the cluster is settled, and not degraded
         #[arg(long)]
         redundant: bool,
@@ -130,6 +138,9 @@ pub(super) enum Command {
     },
     /// Show who has asked for which change or action, and what came of it
     Audit,
+    /// Make, revoke and list the API's named tokens
+    #[command(subcommand)]
+    Token(super::tokens::Token),
     /// Check what failover depends on: the kernel, the gateways, the switch, and that the VIP can move
     Doctor(super::doctor::Doctor),
     /// Translate the configuration of an FRR, BIRD or Junos reflector, and list what it cannot take. No node is asked
@@ -199,6 +210,8 @@ pub(super) enum Show {
         #[command(flatten)]
         search: Box<Search>,
     },
+    /// The prefixes and peers with the most changes of best path
+    Churn(super::history::Churn),
     /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
     Cluster,
     /// The RPKI caches, and the number of ROAs in use
@@ -374,6 +387,15 @@ pub(super) enum Peer {
         /// Tell the peer why, in up to 255 bytes
         #[arg(long, short, default_value = "", hide_default_value = true)]
         message: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Make its routes, and those that it is sent, a last resort (RFC 8326). Then wait until the clients hold the alternatives
+    Drain(super::drain::Drain),
+    /// Undo `drain`
+    Undrain {
+        /// The peer's address
+        address: IpAddr,
         #[command(flatten)]
         waiting: Waiting,
     },

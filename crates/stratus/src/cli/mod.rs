@@ -6,13 +6,18 @@ mod change;
 mod client;
 mod create;
 mod doctor;
+mod drain;
 mod dump;
+mod history;
 mod migrate;
 mod nodes;
 mod outside;
+mod own_routes;
 mod peer_edits;
+mod receipts;
 mod seen;
 mod text;
+mod tokens;
 mod upgrade;
 
 use std::io::{ErrorKind, Write};
@@ -58,12 +63,14 @@ pub(crate) fn main() -> anyhow::Result<()> {
             let call = api.get("/v1/why").query(model::WhyQuery { prefix, to })?;
             wait(call.show(answers::explanation))
         }
+        Command::History(asked) => wait(history::history(api, asked)),
         Command::Events { follow, peer } => {
             let call = api.get("/v1/events").query(EventQuery { follow, peer })?;
             wait(call.show_each(text::event))
         }
         Command::Config(what) => wait(configure(api, what)),
         Command::Peer(what) => wait(peer(api, what)),
+        Command::Route(what) => wait(own_routes::route(api, what)),
         Command::Node(what) => wait(nodes::node(api, what)),
         Command::Cluster(Cluster::Stop { force }) => wait(nodes::stop(api, force)),
         Command::Cluster(Cluster::Create {
@@ -80,10 +87,16 @@ pub(crate) fn main() -> anyhow::Result<()> {
             with,
             force,
         }) => create::recover(api, place, [with, without], force),
-        Command::Wait { redundant, timeout } => {
-            wait(nodes::wait_until_ready(api, redundant, timeout))
-        }
+        Command::Wait {
+            index,
+            redundant,
+            timeout,
+        } => match index {
+            Some(index) => wait(receipts::wait(api, index, timeout)),
+            None => wait(nodes::wait_until_ready(api, redundant, timeout)),
+        },
         Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
+        Command::Token(what) => wait(tokens::token(api, what)),
         Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
         Command::Import(asked) => migrate::import(asked),
         Command::Compare(asked) => wait(migrate::compare(api, asked)),
@@ -167,6 +180,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Show::Churn(asked) => history::churn(api, asked).await,
         Show::Rpki { prefix } => {
             let call = api
                 .get("/v1/rpki")
@@ -288,6 +302,14 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
         } => {
             let disable = call(address, "disable").query(model::Disabling { message, no_wait })?;
             change::show(api, &disable.change().await?, "", !no_wait)
+        }
+        Peer::Drain(asked) => drain::drain(api, asked).await,
+        Peer::Undrain {
+            address,
+            waiting: Waiting { no_wait },
+        } => {
+            let undrain = call(address, "undrain").query(model::NoWait { no_wait })?;
+            change::show(api, &undrain.change().await?, "", !no_wait)
         }
         Peer::Release { address } => {
             let text = |_: &model::Quarantined| format!("Released {address} and its routes.\n");

@@ -48,7 +48,7 @@ fn duration(seconds: u64) -> String {
     }
 }
 
-fn date(unix_ms: u64) -> String {
+pub(super) fn date(unix_ms: u64) -> String {
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_ms);
     humantime::format_rfc3339_millis(time).to_string()
 }
@@ -283,7 +283,7 @@ pub(super) fn peers(all: &Peers) -> String {
             peer.address,
             or_dash(session.and_then(|session| session.asn)),
             or_dash(peer.group.as_ref()),
-            peer.state,
+            peer.shown_state(),
             or_dash(session.and_then(|session| session.uptime_s).map(duration)),
             or_dash(session.map(|session| session.routes)),
             or_dash(session.map(|session| format!("{:.1}s", session.lag_s))),
@@ -320,7 +320,7 @@ pub(super) fn peer(peer: &Peer) -> String {
         row!["Description", or_dash(peer.description.as_ref())],
         row!["Group", or_dash(peer.group.as_ref())],
         row!["Role", or_dash(peer.role)],
-        row!["State", peer.state],
+        row!["State", peer.shown_state()],
         row!["Owner", peer.owner],
         row!["Standbys", or_dash(standbys)],
     ];
@@ -402,7 +402,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         row!["AS", or_dash(session.asn)],
         row!["Router id", or_dash(session.router_id)],
         row!["Hold time", or_dash(session.hold_time_s)],
-        row!["TCP-MD5", or_dash(session.key.as_ref())],
+        row!["Signed with", or_dash(session.key.as_ref())],
         row!["Families", session.families.join(", ")],
         row!["Not agreed", or_dash(unagreed(session))],
         row![
@@ -579,6 +579,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
     for peer in &outcome.kept_disabled {
         diff += &format!("{peer} stays disabled until `stratus peer enable {peer}`.\n");
     }
+    for order in &outcome.kept_orders {
+        diff += &format!("`stratus {order}` stays in force, as only a command undoes it.\n");
+    }
     for (peer, range) in &outcome.still_admitted {
         diff += &format!(
             "The range {range} still admits {peer}; `peer disable` keeps an address out.\n"
@@ -614,6 +617,9 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),
     };
+    let receipt =
+        |index| format!("`stratus wait --index {index}` waits until the clients have it.\n");
+    let text = text + &outcome.index.map(receipt).unwrap_or_default();
     match outcome.underway {
         true => text + "Some prefixes may still follow an earlier version.\n",
         false => text,

@@ -22,14 +22,16 @@ use super::output::Output;
 use super::reads::Answer;
 use super::sessions::Sessions;
 use super::withholding::Withholding;
+use crate::authentication::{Reply, streams_of};
 use crate::clock::{REPEAT_INTERVAL, Tick, WallClock};
 use crate::directory::{Directory, Flow};
 use crate::flow::ack_pause::Held;
 use crate::messages::feed::{Feed, Read};
 use crate::messages::{Ticket, ToExporting};
-use crate::segments::{self, BGP_PORT, Outbound, Refusal};
+use crate::segments::{BGP_PORT, Outbound, Refusal};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
+use crate::sessions::passes::Passes;
 use crate::sessions::read_indexes::ReadIndexes;
 use crate::sessions::samples::Samples;
 use crate::sessions::session::{Admission, Event, Handshakes, Session};
@@ -205,7 +207,8 @@ impl Owner {
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
-        let key = segments::check(packet, Some(peer))?;
+        let reply = Reply::to(packet, peer, self.former_streams(segment))?;
+        let key = reply.key;
         // Until the journal has the end of a connection, none may follow it between the same ports.
         // The next owner would take the old one up, and the peer would send no second reset.
         let is_in_the_way = |it: &Session| {
@@ -224,7 +227,7 @@ impl Owner {
         } else if segment.is_syn() && segment.dst.port() == BGP_PORT && may_call() {
             directory.has_room_for(segment.src.ip())?;
             if let Some(cookie) = self.handshakes.accept(segment, (peer, key), mtu, rng, now) {
-                out.packets.push(Outbound::signed(cookie, key));
+                out.packets.push(Outbound::Segment(cookie, reply.signing()));
             }
         } else if let Some(live) = self.sessions.find(segment.src.ip(), is_live)
             && self.handshakes.is_cookie(segment)
@@ -237,10 +240,27 @@ impl Owner {
             && self.resets_allowed > 0
         {
             self.resets_allowed -= 1;
-            self.resets
-                .push_back((self.journal.last() + 1, Outbound::signed(reset, key)));
+            self.resets.push_back((
+                self.journal.last() + 1,
+                Outbound::Segment(reset, reply.signing()),
+            ));
         }
         Ok(())
+    }
+
+    /// Those of the last connection between a segment's ports, without which TCP-AO cannot answer it.
+    fn former_streams(&self, segment: &tcp::Segment<'_>) -> Option<ao::Streams> {
+        let (local, remote) = (segment.dst, segment.src);
+        let is_it =
+            |it: &Session| (it.transport.tcp.local(), it.transport.tcp.remote()) == (local, remote);
+        let ending = || {
+            Some(streams_of(
+                &self.sessions[self.sessions.find(remote.ip(), is_it)?]
+                    .transport
+                    .tcp,
+            ))
+        };
+        self.handshakes.streams(local, remote).or_else(ending)
     }
 
     /// Runs the timers that are due.
@@ -264,7 +284,7 @@ impl Owner {
     /// Sends what has been proposed to the followers, as one batch. Sessions share the room for input.
     pub(super) fn seal(
         &mut self,
-        links: &mut Links,
+        (links, passes): (&mut Links, &Passes),
         (view, held, gate): (&View, &Held, Gate),
         (withholding, feeder): (&Withholding, &mut Feeder),
         directory: &mut Directory,
@@ -330,6 +350,7 @@ impl Owner {
             .back()
             .is_some_and(|(batch, _)| *batch > self.journal.last());
         if !batch.is_empty() || awaited {
+            let batch = self.add_slices(batch, passes, links);
             self.followers
                 .append(&mut self.journal, batch, left_bytes, links);
         }
@@ -449,7 +470,9 @@ impl Owner {
                     continue;
                 };
                 if let Record::Closed = record {
-                    deferred_free.add(self.sessions.remove(at).finish(&mut out.packets).routes);
+                    let session = self.sessions.remove(at);
+                    self.handshakes.remember(&session.transport);
+                    deferred_free.add(session.finish(&mut out.packets).routes);
                     continue;
                 }
                 if let Record::Inherited(old) = record {
