@@ -77,7 +77,7 @@ The target is 25 s. In the last run the first sample sufficed, so **the sample o
 
 **The best rate is optimistic.** In that run the nodes showed 101,000 to 280,000 routes a second, and export then managed about 55,000, beside a trickle of changes.
 Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but only by luck.
-So the limit is 12 s, which are 24 at the rate that export kept up. That run's slowest node would now have been paced. The runs below also had 24 s.
+So the limit was 12 s, until [bug 2200](bugs/bug-2200-one-unlucky-sample-paces-a-cold-start.md). Those are 24 at the rate that export kept up. That run's slowest node would now have been paced. The runs below also had 24 s.
 What the first credit alone lets in is not bounded by any rate: see [bug 2160](bugs/bug-2160-first-credit-outruns-export.md).
 
 We also ran `flood_outruns_export.py` once each with 54 costly clients, on busy cores. One feed of 600,000 routes left its overrun within seconds, was acknowledged after 38 s, and the rest took 4.4 s.

@@ -49,7 +49,7 @@ All have 6 nodes, 2,500 clients and 100,000 updates a second. With 8 locations a
 
 The latency is input that waits at its peers: the last run took in 60% of the rate. Why pacing held it back there was not traced.
 In the traces before it, steps to milestones were 2 to 35% of export's counted work. Nearly all the rest was the prompt passes, which kept the exporting thread busy for 60 to 90% of the time, in steps of up to 200 ms.
-The study's 105 ms had its factored encoder, `matrix`, which is not built. That is the next step.
+The study's 105 ms had its factored encoder, `matrix`, which [was built later](factored-encoder.md), and came with a longer interval.
 
 On one node with 212 clients and four busy cores, milestones took the other steps of backlogs from about 55 MB of counted work in 2 s to 29, and slow readers were sent 120 MB instead of 70.
 
