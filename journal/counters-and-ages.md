@@ -56,5 +56,5 @@ The Loc-RIB does not know the id that a path had at its source. If that peer has
 
 - The totals made a joiner's first batch 23 bytes longer for each session. A link earns credit from that batch, and a small record then waited 3.06 s where a test allows 3.00. Records that only repeat a new replica's defaults are now left out, which gives 2.94 s.
 - The new command line could not read a cluster of the last release, which every upgrade needs. The counters are optional in the JSON for that reason.
-- With 5,000 peers, `show summary` rose from 200 to 310 ms. The node took 60 ms of that, and the command built a JSON tree that it did not print. Without that it takes 178 to 238 ms (seven calls), which still misses the aim of 200 ms. `show peer`, `show route PREFIX`, `explain` and the metrics are within it.
+- With 5,000 peers, `show summary` rose from 200 to 310 ms. The node took 60 ms of that, and the command built a JSON tree that it did not print. Without that it takes 178 to 238 ms (seven calls), which still misses the aim of 200 ms. Asking its two questions at once took it from 186 to 221 ms to 143 to 215 (seven calls each, in turn), and two of those calls still missed. `show peer`, `show route PREFIX`, `explain` and the metrics are within it.
 - The simulator's first check of ages forgot that a node's clock may leap, and failed seed 10000000012.
