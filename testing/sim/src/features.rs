@@ -13,8 +13,14 @@ pub const LONG_SEEDS: u64 = 10_000_000_000;
 /// Only seeds from here on change keys, as that takes one more round and signatures are slow to simulate.
 const KEY_SEEDS: u64 = 9_000_000_000;
 
-/// Features that came later begin here, so that the lower seeds keep their runs.
-const LATER_SEEDS: u64 = 11_000_000_000;
+/// Likewise for TCP-AO.
+const AO_SEEDS: u64 = 11_000_000_000;
+
+/// Likewise for drains and own routes.
+const ORDER_SEEDS: u64 = 12_000_000_000;
+
+/// Likewise for `local_as`.
+const MERGER_SEEDS: u64 = 13_000_000_000;
 
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -55,6 +61,8 @@ pub enum Feature {
     Keys,
     /// Most peers have TCP-AO, and roll their keys over in the middle of a fault.
     Ao,
+    /// Peers are drained and own routes come and go, beside new policies, a stalled client and faults.
+    Orders,
     /// Peers have `local_as`, and clients may be fully meshed.
     Merger,
 }
@@ -65,7 +73,9 @@ impl Feature {
         match self {
             Self::Outages | Self::Bfd | Self::Budget | Self::Classes => LONG_SEEDS,
             Self::Keys => KEY_SEEDS,
-            Self::Ao | Self::Merger => LATER_SEEDS,
+            Self::Ao => AO_SEEDS,
+            Self::Orders => ORDER_SEEDS,
+            Self::Merger => MERGER_SEEDS,
             _ => 0,
         }
     }
@@ -79,7 +89,7 @@ impl Feature {
             Self::Sieves => 8,
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
-            Self::Outages => 60,
+            Self::Outages | Self::Orders => 60,
             Self::Budget | Self::Keys | Self::Ao | Self::Merger => 15,
             Self::Classes => 25,
         };

@@ -40,10 +40,22 @@ fn the_first_seeds_that_change_keys_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_of_later_features_keep_every_promise() {
-    let later = (Feature::value_variants().iter()).filter(|it| it.first_seed() > LONG_SEEDS);
-    let seeds = later.flat_map(|it| (it.first_seed()..).filter(|&seed| it.is_in(seed)).take(4));
+fn the_first_seeds_with_tcp_ao_or_local_as_keep_every_promise() {
+    let later = [Feature::Ao, Feature::Merger].into_iter();
+    let seeds = later.flat_map(|it| {
+        (it.first_seed()..)
+            .filter(move |&seed| it.is_in(seed))
+            .take(4)
+    });
     assert_all_pass(&seeds.collect::<Vec<_>>());
+}
+
+#[test]
+fn the_first_seeds_that_drain_peers_and_originate_routes_keep_every_promise() {
+    let is_short = |seed| !Feature::Outages.is_in(seed) && !Feature::Budget.is_in(seed);
+    let seeds =
+        (Feature::Orders.first_seed()..).filter(|&it| Feature::Orders.is_in(it) && is_short(it));
+    assert_all_pass(&seeds.take(8).collect::<Vec<_>>());
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
-use crate::policy::{Filter, Policies, Vars};
+use crate::policy::{Filter, Policies, Shutdown, Vars};
 use crate::{
     Group, LocalAs, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Router, Verdict,
     default_route, location, memory,
@@ -140,11 +140,9 @@ fn group(
         min_hold_time: *written.min_hold_time.as_deref().unwrap_or(&0),
         families,
         passive: written.passive,
-        import: policy(written.import.as_ref(), unfiltered)?.behind(Filter::of(
-            written,
-            parts.router.asn,
-            parts.strictness,
-        )?),
+        import: policy(written.import.as_ref(), unfiltered)?
+            .behind(Filter::of(written, parts.router.asn, parts.strictness)?)
+            .before(written.accept_graceful_shutdown.then_some(Shutdown::Tagged)),
         export: policy(written.export.as_ref(), unfiltered)?,
         addresses: parts.addresses.of_group(written)?,
         local_as,
@@ -186,6 +184,15 @@ fn group(
 
 fn cluster_id(group: &file::Group, router: &Router) -> Ipv4Addr {
     *group.cluster_id.as_deref().unwrap_or(&router.cluster_id)
+}
+
+/// A plain client's, in all families. No peer is in it, so it is not among the `groups`.
+pub(super) fn of_own_source(parts: &mut Parts) -> Checked<Arc<Group>> {
+    let written = toml::from_str("role = 'client'").expect("a valid group");
+    let mut own = group("", &written, None, parts)?;
+    parts.groups.pop();
+    Arc::make_mut(&mut own).families = Families::from_iter(Family::ALL);
+    Ok(own)
 }
 
 /// Whether a group's settings come out differently for this peer, though it overrides none.

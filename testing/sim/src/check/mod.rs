@@ -21,6 +21,8 @@
 //! | `counters` | each session's counters are those of the wire |
 //! | `ages` | each path is as old as its UPDATE |
 //! | `history` | each node's route history is the log's |
+//! | `receipts` | a peer that is said to have a change has it |
+//! | `own_routes` | P2 to P4 for the routes that the reflector originates |
 //! | `memory` | P6: counted memory stays within the budget |
 
 mod acks;
@@ -38,7 +40,9 @@ pub(crate) mod memory;
 mod minority;
 mod needless;
 mod order;
+pub(crate) mod own_routes;
 mod quiet;
+mod receipts;
 pub(crate) mod sessions;
 mod slots;
 mod stream;
@@ -115,6 +119,8 @@ pub(crate) struct Checks {
     slots: slots::Slots,
     pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
+    pub(crate) own_routes: own_routes::OwnRoutes,
+    pub(crate) receipts: receipts::Receipts,
     pub(crate) tables: tables::Tables,
     /// During outages that end sessions.
     pub(crate) kept: Option<kept::Kept>,
@@ -136,6 +142,8 @@ impl Checks {
             slots: slots::Slots::new(plan.peers.iter().map(|peer| peer.end()).collect()),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
+            own_routes: Default::default(),
+            receipts: Default::default(),
             tables: Default::default(),
             kept: None,
         }
@@ -162,6 +170,7 @@ impl Checks {
         if let cluster::Event::Map(map) = event {
             self.health.map(map, now)?;
             self.slots.map(map)?;
+            self.receipts.map(map, now);
         }
         for (prefix, chosen) in self.log.event(node, event)? {
             self.order.decided(prefix, chosen, &self.ledger)?;
@@ -228,5 +237,6 @@ impl Checks {
         self.gap.disconnected(peer);
         self.hidden.disconnected(peer);
         self.minority.forget(peer);
+        self.receipts.forget(peer);
     }
 }

@@ -81,6 +81,7 @@ impl Slots {
         let low = self.owned.values().filter(|it| is_low(&it.low_watermark));
         for slot in Vec::from_iter(low.map(|it| it.id())) {
             let owner = self.owned.get_mut(slot).expect("it was just listed");
+            owner.expel_stalled_members(owner.low_watermark.promised);
             let awaited = owner.sessions.iter().filter_map(|session| {
                 let want = (slot, session.replica.id, session.open_want()?);
                 served.offers.get(&want).copied()
