@@ -19,8 +19,6 @@ pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus als
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
 pub(super) const NO_INSTANCES: &str =
     "Stratus has no VRFs, views or logical systems, so all of this instance is left out";
-pub(super) const ONE_AS: &str =
-    "Stratus has one AS for all peers, so this session comes up only once the peer expects that";
 pub(super) const ORIGINATES: &str =
     "Stratus originates no routes but a default; have a client announce these";
 pub(super) const DECISION: &str = "Stratus's decision process has no options, so it may choose other paths; `stratus compare` shows which";
@@ -38,6 +36,8 @@ pub(super) struct Neighbor {
     pub(super) range: IpNet,
     pub(super) group: Option<String>,
     pub(super) asn: Option<u32>,
+    /// The old reflector's address towards it, if the file says so.
+    pub(super) local_address: Option<IpAddr>,
     pub(super) description: Option<String>,
     pub(super) is_disabled: bool,
     /// It is asked to keep the reflector's routes, for `restart_time`. By default a router only helps.
@@ -60,6 +60,7 @@ impl Neighbor {
             range: range.trunc(),
             group,
             asn: None,
+            local_address: None,
             description: None,
             is_disabled: false,
             restarts: false,
@@ -83,6 +84,7 @@ impl Neighbor {
         });
         self.settings
             .retain(|&key, _| is_external || key != "remove_private_as");
+        (self.settings).retain(|&key, _| is_client && !is_external || key != "client_to_client");
         self.set(
             "role",
             match (is_external, is_client) {
@@ -181,8 +183,6 @@ pub(super) struct Draft {
     pub(super) asn: Option<u32>,
     pub(super) router_id: Option<Ipv4Addr>,
     cluster_id: Option<Ipv4Addr>,
-    /// Those from which it peers, each with a line that says so.
-    pub(super) addresses: Vec<(IpAddr, usize)>,
     pub(super) neighbors: Vec<Neighbor>,
     /// What each list permits, by its kind and name. Many peers may name a long one.
     pub(super) lists: BTreeMap<String, Option<Condition>>,
@@ -289,6 +289,21 @@ impl Draft {
 
     pub(super) fn mark_used(&mut self, kind: &str, name: &str) {
         self.used.insert(format!("{kind} {name}"));
+    }
+
+    /// Stratus takes `client_to_client` only for all clients of a cluster.
+    pub(super) fn note_partial_meshes(&mut self, neighbors: &[Neighbor]) {
+        let mut clusters = BTreeMap::new();
+        for it in neighbors
+            .iter()
+            .filter(|it| it.settings["role"] == "client".into())
+        {
+            let is_meshed = it.settings.contains_key("client_to_client");
+            let id = it.settings.get("cluster_id").and_then(Value::as_str);
+            if *clusters.entry(id).or_insert(is_meshed) != is_meshed {
+                self.note_peer(it, "only some clients of its cluster are fully meshed; give those a `cluster_id` of their own");
+            }
+        }
     }
 
     pub(super) fn note_unused(&mut self) {

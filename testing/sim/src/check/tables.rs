@@ -13,7 +13,7 @@ use crate::{
     ledger::{Announcement, Ledger},
     peer::{Peer, paths_to},
     plan::{LOCATIONS, Profile, Revision},
-    reflector::{self, REFLECTOR, neighbour},
+    reflector::{self, neighbour},
 };
 
 const GRACEFUL_SHUTDOWN: u32 = 0xffff_0000;
@@ -22,6 +22,7 @@ const GRACEFUL_SHUTDOWN: u32 = 0xffff_0000;
 pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, peer: usize) -> bool {
     let (from, to) = (&peers[path.source], &peers[peer]);
     path.source != peer
+        && !(from.extras.is_meshed && to.extras.is_meshed)
         && Audience::of(&neighbour(to, prefix))
             .takes(Barred::of(&path.route, &neighbour(from, prefix)))
         && !to.sieve.catches(prefix, &path.attributes)
@@ -72,7 +73,8 @@ pub(super) fn exported(
 ) -> Attributes {
     let (from, to) = (neighbour(&peers[path.source], prefix), &peers[peer]);
     let form = Audience::of(&neighbour(to, prefix)).form();
-    let mut route = REFLECTOR.export(&path.route, &from, preference(path, &from, revision), form);
+    let (reflector, route) = reflector::facing(to, &path.route);
+    let mut route = reflector.export(&route, &from, preference(path, &from, revision), form);
     let [is_from_drained, is_to_drained] =
         [path.source, peer].map(|it| revision.drained.contains(&it));
     (route.communities).extend(is_from_drained.then_some(GRACEFUL_SHUTDOWN));

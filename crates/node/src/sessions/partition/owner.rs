@@ -31,6 +31,7 @@ use crate::messages::{Ticket, ToExporting};
 use crate::segments::{BGP_PORT, Outbound, Refusal};
 use crate::sessions::feeder::Feeder;
 use crate::sessions::journal::{Followers, Journal, Links, Record};
+use crate::sessions::passes::Passes;
 use crate::sessions::read_indexes::ReadIndexes;
 use crate::sessions::samples::Samples;
 use crate::sessions::session::{Admission, Event, Handshakes, Session};
@@ -201,13 +202,17 @@ impl Owner {
             return checked;
         }
         // A former service address only closes its connections. It may be somebody else's by now.
-        if !view.config.router.addresses.contains(&segment.dst.ip()) {
+        if !view.config.service_addresses.contains(&segment.dst.ip()) {
             return Ok(());
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
         let reply = Reply::to(packet, peer, self.former_streams(segment))?;
         let key = reply.key;
+        // Two sessions with one peer would collide, so it has only one of our addresses.
+        if segment.is_syn() && peer.group.address_for(segment.src.ip()) != Some(segment.dst.ip()) {
+            return Err(Refusal::OtherAddress(segment.dst.ip()));
+        }
         // Until the journal has the end of a connection, none may follow it between the same ports.
         // The next owner would take the old one up, and the peer would send no second reset.
         let is_in_the_way = |it: &Session| {
@@ -283,7 +288,7 @@ impl Owner {
     /// Sends what has been proposed to the followers, as one batch. Sessions share the room for input.
     pub(super) fn seal(
         &mut self,
-        links: &mut Links,
+        (links, passes): (&mut Links, &Passes),
         (view, held, gate): (&View, &Held, Gate),
         (withholding, feeder): (&Withholding, &mut Feeder),
         directory: &mut Directory,
@@ -349,6 +354,7 @@ impl Owner {
             .back()
             .is_some_and(|(batch, _)| *batch > self.journal.last());
         if !batch.is_empty() || awaited {
+            let batch = self.add_slices(batch, passes, links);
             self.followers
                 .append(&mut self.journal, batch, left_bytes, links);
         }
