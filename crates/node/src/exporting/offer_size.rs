@@ -16,10 +16,39 @@ const BUFFERED_BYTES: usize = 256 << 10;
 /// Shares are reckoned for at least so many sessions, or the first to connect would take all.
 const LEAST_SESSIONS: usize = 64;
 
-/// What each of a node's sessions may be offered, however slowly its peer reads. It asks before the
-/// end of one offer has been sent, which keeps that chunk too, so it must have room for two.
-pub(super) fn share_bytes(budget: &Budget, sessions: usize) -> usize {
-    budget.slow_output_bytes() / sessions.max(LEAST_SESSIONS) / 2
+/// In one room an offer ends once it has this much: enough to keep TCP busy for a trip through the journal.
+const NEAR_BYTES: usize = 512 << 10;
+/// A session has one offer in its journal at a time. So between sites an offer is what this rate sends
+/// in a round trip, up to [`FAR_BYTES`].
+const FAR_BYTES_PER_S: f64 = 100e6;
+const FAR_BYTES: usize = 2 << 20;
+
+/// About the length of one of export's steps. A shorter round trip is not worth waiting for the next.
+const STEP: Duration = Duration::from_millis(5);
+
+/// The bounds on each offer of one node.
+#[derive(Clone, Copy)]
+pub(super) struct OfferLimits {
+    /// What a session may be offered, however slowly its peer reads. It asks before the end of one
+    /// offer has been sent, which keeps that chunk too, so it must have room for two.
+    pub(super) share_bytes: usize,
+    /// An offer ends once it has this much, however fast the peer reads.
+    pub(super) most_bytes: usize,
+    /// One that a step's end has cut short goes on in the next steps for so long.
+    pub(super) patience: Duration,
+}
+
+impl OfferLimits {
+    /// The standbys are up to `round_trip` away.
+    pub(super) fn new(budget: &Budget, sessions: usize, round_trip: Duration) -> OfferLimits {
+        let share_bytes = budget.slow_output_bytes() / sessions.max(LEAST_SESSIONS) / 2;
+        let far_bytes = (round_trip.as_secs_f64() * FAR_BYTES_PER_S) as usize;
+        OfferLimits {
+            share_bytes,
+            most_bytes: far_bytes.min(share_bytes).clamp(NEAR_BYTES, FAR_BYTES),
+            patience: round_trip.saturating_sub(STEP),
+        }
+    }
 }
 
 pub(super) struct OfferSize {
@@ -83,6 +112,19 @@ mod tests {
     }
 
     #[test]
+    fn distance_lengthens_an_offer_only_within_its_share_of_the_budget() {
+        let config = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+        let budget = Budget::new(&config::Config::parse(config).unwrap(), 16 << 30);
+        let most_bytes = |sessions, ms| {
+            OfferLimits::new(&budget, sessions, Duration::from_millis(ms)).most_bytes
+        };
+        assert_eq!(most_bytes(100, 1), NEAR_BYTES);
+        assert_eq!(most_bytes(100, 10), 1_000_000);
+        assert_eq!(most_bytes(100, 100), FAR_BYTES);
+        assert_eq!(most_bytes(5000, 100), NEAR_BYTES);
+    }
+
+    #[test]
     fn a_fast_reader_soon_gets_long_offers_and_a_slow_one_only_if_there_is_room() {
         let fast = Vec::from_iter(
             sizes(50_000.0, 1)
@@ -101,7 +143,8 @@ mod tests {
         let config = config::Config::parse(crate::sessions::session::tests::CONFIG).unwrap();
         let budget = Budget::new(&config, 0);
         for buffer_kib in 0..=256 {
-            let mut offers = sizes(50_000.0, share_bytes(&budget, SESSIONS) >> 10);
+            let limits = OfferLimits::new(&budget, SESSIONS, Duration::ZERO);
+            let mut offers = sizes(50_000.0, limits.share_bytes >> 10);
             let (mut offered_kib, mut kept) = (0, [0; 2]);
             while offered_kib <= buffer_kib {
                 kept = [kept[1], offers.next().unwrap()];

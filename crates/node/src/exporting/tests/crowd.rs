@@ -90,16 +90,7 @@ impl Crowd {
         self.stage.tick(&mut self.bus, self.now);
         for number in 0..PEERS {
             if let Some(adj_rib_out) = self.peers[number].take() {
-                self.tell(ToExporting::Want(Box::new(Want {
-                    slot: SlotId(0),
-                    epoch: Epoch(1),
-                    session: SessionId(number as u64),
-                    peer: Ipv4Addr::from_bits(0xc613_0001 + number as u32).into(),
-                    dialect: ipv4(),
-                    adj_rib_out,
-                    number: self.index,
-                    backed_up_for: Default::default(),
-                })));
+                self.want(number, adj_rib_out);
             }
         }
         while self.stage.step(&mut self.bus, self.now) == Some(self.now) {}
@@ -115,6 +106,48 @@ impl Crowd {
             .iter()
             .map(|adj_rib_out| adj_rib_out.pins().count())
             .sum()
+    }
+
+    /// The offers that make up one peer's table, with standbys so far away. `between` runs after each step.
+    fn table(
+        mut self,
+        round_trip_ms: u64,
+        mut between: impl FnMut(&mut Exporting),
+    ) -> Vec<Vec<u8>> {
+        (self.bus.threads).set_distance(Duration::from_millis(round_trip_ms));
+        let mut offers = Vec::new();
+        while !self.held[0].has_first_table() {
+            if let Some(adj_rib_out) = self.peers[0].take() {
+                self.want(0, adj_rib_out);
+            }
+            self.now += Duration::from_millis(3);
+            self.stage.step(&mut self.bus, self.now);
+            between(&mut self.stage);
+            for envelope in self.bus.handovers[0].envelopes.drain(..) {
+                if let Message::Sessions(Input::Message(ToSessions::Offer(offer)))
+                | Message::Replication(Input::Message(ToReplication::Offer(offer))) =
+                    envelope.message
+                {
+                    offers.push(offer.slices.iter().flat_map(rib::Slice::bytes).collect());
+                    self.held[0] = offer.adj_rib_out.expect("nothing has changed");
+                    self.peers[0] = Some(self.held[0].clone());
+                }
+            }
+        }
+        offers
+    }
+
+    fn want(&mut self, number: usize, adj_rib_out: AdjRibOut) {
+        self.tell(ToExporting::Want(Box::new(Want {
+            slot: SlotId(0),
+            epoch: Epoch(1),
+            session: SessionId(number as u64),
+            peer: Ipv4Addr::from_bits(0xc613_0001 + number as u32).into(),
+            dialect: ipv4(),
+            adj_rib_out,
+            number: self.index,
+            backed_up_for: Default::default(),
+        })));
     }
 
     fn tell(&mut self, message: ToExporting) {
@@ -136,4 +169,24 @@ fn the_backlogs_of_a_thousand_peers_under_churn_stay_within_the_nodes_ranges() {
     let mut crowd = Crowd::in_their_first_table();
     let most = (0..80).map(|_| crowd.round(600)).max().unwrap();
     assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+}
+
+#[test]
+fn far_standbys_get_the_same_table_in_fewer_offers_also_if_groups_change_meanwhile() {
+    let near = Crowd::in_their_first_table().table(0, |_| {});
+    let far = Crowd::in_their_first_table().table(20, |_| {});
+    assert!(far.concat() == near.concat());
+    assert!(
+        far.len() * 4 < near.len() * 3,
+        "{} and {}",
+        far.len(),
+        near.len()
+    );
+    let mut is_due = (0..).map(|step| step % 5 == 0);
+    let regrouped = Crowd::in_their_first_table().table(20, |stage| {
+        if is_due.next() == Some(true) {
+            stage.encoders.regroup();
+        }
+    });
+    assert!(regrouped.concat() == near.concat());
 }
