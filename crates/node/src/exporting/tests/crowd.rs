@@ -115,6 +115,7 @@ impl Crowd {
         mut between: impl FnMut(&mut Exporting),
     ) -> Vec<Vec<u8>> {
         (self.bus.threads).set_distance(Duration::from_millis(round_trip_ms));
+        self.stage.view.as_mut().unwrap().budget.routes_bytes = 8 << 30;
         let mut offers = Vec::new();
         while !self.held[0].has_first_table() {
             if let Some(adj_rib_out) = self.peers[0].take() {
