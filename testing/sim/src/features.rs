@@ -19,6 +19,9 @@ const AO_SEEDS: u64 = 11_000_000_000;
 /// Likewise for drains and own routes.
 const ORDER_SEEDS: u64 = 12_000_000_000;
 
+/// Likewise for `local_as`.
+const MERGER_SEEDS: u64 = 13_000_000_000;
+
 /// Something that only some runs have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Feature {
@@ -60,6 +63,8 @@ pub enum Feature {
     Ao,
     /// Peers are drained and own routes come and go, beside new policies, a stalled client and faults.
     Orders,
+    /// Peers have `local_as`, and clients may be fully meshed.
+    Merger,
 }
 
 impl Feature {
@@ -70,6 +75,7 @@ impl Feature {
             Self::Keys => KEY_SEEDS,
             Self::Ao => AO_SEEDS,
             Self::Orders => ORDER_SEEDS,
+            Self::Merger => MERGER_SEEDS,
             _ => 0,
         }
     }
@@ -84,7 +90,7 @@ impl Feature {
             Self::Overload => 12,
             Self::Threads | Self::Memberships | Self::Bfd => 50,
             Self::Outages | Self::Orders => 60,
-            Self::Budget | Self::Keys | Self::Ao => 15,
+            Self::Budget | Self::Keys | Self::Ao | Self::Merger => 15,
             Self::Classes => 25,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
