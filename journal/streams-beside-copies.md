@@ -36,3 +36,24 @@ The joiner used to hide that. Such a member now leaves when it has held the low 
 
 ## Figures
 
+`carrier` with 6 nodes and 2,500 clients, but 210,000 prefixes and 40,000 updates a second, and slow readers at 0.15 to 0.3 MB/s. Three seeds in turns on 32 vCPUs, without LTO. All six runs kept every promise.
+The new program had counters compiled in, and its first run lost 54 processor seconds to the host, against 23. The changes were not timed apart.
+
+| p99, ms | 2ac45ee2 | with the changes |
+| --- | --- | --- |
+| `death` | 123, 108, 364 | 128, 111, 206 |
+| the second around it | 123, 113, 135 | 188, 145, 111 |
+| `return` | 115, 98, 144 | 119, 107, 148 |
+
+**That shows no gain,** but perhaps on the busiest seed. At this size the cluster has room for wants and offers, and the copies are made in two seconds. We had guessed that lost streams were the main cost at any size.
+
+What a death cost in the first two of those runs, summed over the nodes:
+
+| seconds after it | what | against the time before |
+| --- | --- | --- |
+| 0 to 2, and again at each hand-over of slots | slow readers that have moved are encoded alone, as the new owner has yet to learn that they are slow | 18 to 43 MB of counted work a second, beside 60 to 100 of shared steps |
+| 2 to 3 | slots are copied | sessions take 5.4 to 5.8 s a second, against 3.9 to 5.1 |
+| 2 to 4 | 130 maps a second | 0.3 s a second, over all stages |
+| throughout | old values for joiners; passes | no more than before |
+
+At most nine streams ended in a second.
