@@ -158,6 +158,12 @@ impl<T: PartialEq> Pool<T> {
         self.items[id.index()].users += 1;
     }
 
+    /// Counts so many more.
+    #[inline]
+    pub(crate) fn share_among(&mut self, id: PoolId, users: u32) {
+        self.items[id.index()].users += users;
+    }
+
     /// Counts one user less, and frees the string after its last.
     #[inline]
     pub(crate) fn release(&mut self, id: PoolId) {

@@ -50,11 +50,11 @@ impl Census {
     }
 
     #[inline]
-    pub(super) fn add(&mut self, family: Family, set: PoolId, epoch: RefreshEpoch) {
-        *self.counts(family, set).entry(epoch).or_default() += 1;
+    pub(super) fn add(&mut self, family: Family, set: PoolId, epoch: RefreshEpoch, routes: usize) {
+        *self.counts(family, set).entry(epoch).or_default() += routes;
         self.families.insert(family);
-        self.by_family[family] += 1;
-        self.len += 1;
+        self.by_family[family] += routes;
+        self.len += routes;
     }
 
     /// The route may be of an epoch that has been discounted.

@@ -136,14 +136,15 @@ impl AdjIn {
         (epoch, stamp): (RefreshEpoch, Stamp),
     ) -> Result<(), Malformed> {
         let Routes { parts, totals, .. } = &mut **self.routes.get_or_insert_with(Routes::new);
-        let (set, mut is_in_shard) = (totals.hold_set(run.attrs.ok_or(Malformed)?, epoch), true);
+        let (mut counted, mut is_in_shard) =
+            (totals.begin_run(run.attrs.ok_or(Malformed)?, epoch), true);
         let read = with_format!(run.family, F => run.for_each::<F>(|route, _| {
             is_in_shard &= F::shard(&route.key) == shard;
             if is_in_shard {
-                totals.insert(parts.of_mut::<F>(run.family), &route, (set, stamp));
+                totals.insert(parts.of_mut::<F>(run.family), &route, (&mut counted, stamp));
             }
         }));
-        totals.sets.release(set);
+        totals.end_run(counted, run.family);
         read.and(is_in_shard.then_some(()).ok_or(Malformed))
     }
 }

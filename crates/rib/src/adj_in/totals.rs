@@ -37,6 +37,14 @@ pub(super) struct Totals {
     pub(super) peak_paths: usize,
 }
 
+/// The routes that get one attribute set. They are counted together at the end, as the census would wait for
+/// each route's entry to reach the cache.
+pub(super) struct Run {
+    set: PoolId,
+    attrs_len: usize,
+    routes: u32,
+}
+
 impl AsRef<Pool<RefreshEpoch>> for Totals {
     fn as_ref(&self) -> &Pool<RefreshEpoch> {
         &self.sets
@@ -63,23 +71,38 @@ impl Totals {
         }
     }
 
-    /// Finds or adds an attribute set, which the caller must release.
+    /// Finds or adds an attribute set. [`Totals::end_run`] must follow.
     #[inline]
-    pub(super) fn hold_set(&mut self, attrs: &[u8], epoch: RefreshEpoch) -> PoolId {
+    pub(super) fn begin_run(&mut self, attrs: &[u8], epoch: RefreshEpoch) -> Run {
         let set = (self.sets).intern(SecretHash.hash_one(attrs), attrs, epoch, epoch);
         self.census.meet(set, attrs);
-        set
+        Run {
+            set,
+            attrs_len: attrs.len(),
+            routes: 0,
+        }
     }
 
-    /// Gives a route this attribute set. Returns its shard if that, or its payload, is a change.
+    /// Counts the routes of a run, which are all of one family.
+    #[inline]
+    pub(super) fn end_run(&mut self, Run { set, routes, .. }: Run, family: Family) {
+        if routes > 0 {
+            (self.census).add(family, set, *self.sets.extra(set), routes as usize);
+            self.sets.share_among(set, routes);
+        }
+        self.sets.inherit(set, None);
+        self.sets.release(set);
+    }
+
+    /// Gives a route the attribute set of a run. Returns its shard if that, or its payload, is a change.
     #[inline]
     pub(super) fn insert<F: TableFormat>(
         &mut self,
         parts: &mut Parts<F>,
         route: &Route<F>,
-        (set, stamp): (PoolId, Stamp),
+        (run, stamp): (&mut Run, Stamp),
     ) -> Option<ShardId> {
-        let shard = F::shard(&route.key);
+        let (shard, set) = (F::shard(&route.key), run.set);
         let (part, shard_bytes) = (
             parts.get_or_make(shard),
             &mut self.shard_bytes[shard.index()],
@@ -99,11 +122,9 @@ impl Totals {
                 self.crowded_keys += usize::from(paths == MOST_PATH_IDS + 1);
             }
         }
-        *shard_bytes += route_bytes::<F>(&route.key, self.sets.bytes(set));
+        *shard_bytes += route_bytes::<F>(&route.key, &[]) + run.attrs_len;
         self.peak_shard_bytes = self.peak_shard_bytes.max(*shard_bytes);
-        self.census
-            .add(F::family(&route.key), set, *self.sets.extra(set));
-        self.sets.share(set);
+        run.routes += 1;
         Some(shard)
     }
 
