@@ -18,7 +18,9 @@ use serde::Deserialize;
 
 use crate::error::Mistake;
 use crate::{Mode, NextHop, Role, Secret};
-pub(crate) use features::{BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent};
+pub(crate) use features::{
+    BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent, SyslogKeys,
+};
 use policy::{AsSet, CommunitySet, Policy, PrefixSet};
 
 /// The most paths to one prefix that a peer is sent. `send = "all"` stands for this many.
@@ -127,6 +129,8 @@ pub(crate) struct File {
     pub(crate) memory: Memory,
     #[serde(default)]
     pub(crate) bmp: Vec<CollectorKeys>,
+    #[serde(default)]
+    pub(crate) syslog: Vec<SyslogKeys>,
     #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]
@@ -338,14 +342,14 @@ pub(crate) struct DefaultOriginate {
     pub(crate) policy: Option<At<Names>>,
 }
 
-/// TCP-MD5 keys that are all accepted, so that peers can change theirs one by one.
+/// TCP-MD5 or TCP-AO keys that are all accepted, so that peers can change theirs one by one.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct KeyChain {
     /// One to three keys, by ids from 0 to 255.
     #[serde(default)]
     pub(crate) key: BTreeMap<At<String>, Key>,
-    /// The id of the key that we try first when we open a connection. Default: the highest.
+    /// The id of the key that we try first when we open a connection, and that TCP-AO asks the peer for. Default: the highest.
     pub(crate) preferred: Option<At<u8>>,
 }
 
@@ -357,6 +361,15 @@ pub(crate) struct Key {
     pub(crate) password: Option<At<Secret>>,
     /// A file that holds that secret, relative to this one. Other users must have no access to it.
     pub(crate) password_file: Option<At<String>>,
+    /// This makes it a TCP-AO key (RFC 5925). Default: it is a TCP-MD5 key.
+    #[schemars(with = "Option<String>", extend("enum" = ao::Algorithm::ALL))]
+    pub(crate) algorithm: Option<ao::Algorithm>,
+    /// The KeyID in our segments, which is the peer's RecvID. Default: the key's id.
+    pub(crate) send_id: Option<At<u8>>,
+    /// The KeyID in the peer's segments, which is its SendID. Default: the key's id.
+    pub(crate) receive_id: Option<At<u8>>,
+    /// Whether the MAC covers the other TCP options. Default: true.
+    pub(crate) include_options: Option<At<bool>>,
 }
 
 /// Settings that peers share.
