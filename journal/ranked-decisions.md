@@ -15,7 +15,7 @@ Counted in one cold start of `carrier --clients 100 --policies 1 --nodes 3 --pre
 | the feed | 75 | 7% |
 | the rest, such as framing | 77 | 8% |
 
-The 100 clients are in 100 update groups, so no chunk is shared, and each crosses to two standbys. The log had 60,000 distinct decisions of about 620 bytes, one for every three prefixes.
+Peers were sent 765 MB. Nearly each client has an update group of its own, so few share a chunk, and every chunk crosses to two standbys. The log had 60,000 distinct decisions of about 620 bytes, one for every three prefixes.
 
 | a node's peak at full size, MiB | least and most of six |
 | --- | --- |
@@ -27,7 +27,7 @@ The 100 clients are in 100 update groups, so no chunk is shared, and each crosse
 | resident | 1,695 to 2,017 |
 
 That is the first 35 s of one run of `carrier --clients 100 --policies 1` on 32 vCPUs, with the two changes below. It was ended there, so it has no verdict.
-Input was taken in about 6 s and decided by 10, and export's rate fell to that of the slow readers by 15.
+Input was taken in about 6 s and decided by 11, and export's rate fell to that of the slow readers by 15.
 About 400 MiB is in no account. The ids of ranked paths (`path_ids.rs`) and the allocator's partly used pages are suspects, and were not measured.
 
 **So 1.5 GiB is missed, and no format of decisions reaches it:** they would have to take less than nothing.
