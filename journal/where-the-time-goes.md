@@ -108,7 +108,7 @@ One run of `make scale` at 772e86e5, which passed, beside its baseline at 65a3ef
 | `many-talkers`; `data-centre`'s connect | 20.7; 5.8 s | 17.1; 4.8 s |
 | **`services`:** connect; burst; mass-withdraw; a node | 16.1 s; 43; 181 ms; 2,088 MiB | **18.4 s; 75; 274 ms; 2,241 MiB** |
 
-**`services` has become slower, and sends a quarter more between nodes,** which is just at the limit of `make scale`. A run at 87158b3d agreed (17.4 s; 68; 286 ms). The cause is not traced.
+**`services` has become slower, and sends a quarter more between nodes,** which is just at the limit of `make scale`. A run at 87158b3d agreed (17.4 s; 68; 286 ms). [The cause](first-thread.md) was that lanes had tripled the batches.
 
 `carrier` ran once there. Its cold start served prompt clients after 26.7 s and all after 133 s, with 2,862 MiB a node. Its burst had a p50 of 2.3 s and a p99 of 6.1 s on 21 cores.
 It ended with a failure after 259 s, probably at our limit of 250; we kept no output after the start of `death`. So it has no verdict.
