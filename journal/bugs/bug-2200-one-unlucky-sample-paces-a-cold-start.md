@@ -7,4 +7,6 @@ Six like nodes showed 57,000 to 207,000 routes a second, and all then exported a
 
 **The fix.** Nodes tell each other their rates. Each goes by the mean, but by no more than twice its own, and the limit is 16 s. A node that is far slower than the others still stops the overrun.
 
-**The test.** `one_unlucky_sample_stops_no_overrun_and_a_node_that_is_far_slower_does`, and `carrier` at full size. A cluster that is too slow for the limit is still paced for that long.
+**The test.** `one_unlucky_sample_stops_no_overrun_and_a_node_that_is_far_slower_does`. Two runs at full size on a calm machine took their input in 9 s.
+
+**Open in part.** A cluster that misses the limit is still paced for that long, with nothing in between. That happened in one run without LTO, on a host that took up to four cores.
