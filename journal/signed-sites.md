@@ -102,3 +102,7 @@ It saves 2 to 3% of the processor time. **The unsigned targets stay out of reach
   Their passes probably wait for that node as a standby (I2).
 
 **First bursts** were not slower than later ones by more than the stolen time explains, so no cause was found.
+
+## Not timed
+
+All these changes together were not run at full size in turns with the old program, nor on separate machines.
