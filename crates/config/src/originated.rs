@@ -13,7 +13,7 @@ use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, value};
 use crate::check::{Checked, require};
 use crate::file::{At, RouteKeys};
 use crate::policy::one_community;
-use crate::{Config, Error, Router};
+use crate::{Config, Error};
 
 /// The address from which our own routes seem to come. No peer can have it.
 pub const OWN_SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
@@ -61,7 +61,7 @@ fn key(text: &str) -> Result<Key, Problem> {
 }
 
 impl RouteKeys {
-    fn check(&self, family: Family, router: &Router) -> Result<OwnRoute, Problem> {
+    fn check(&self, family: Family, ours: &[IpAddr]) -> Result<OwnRoute, Problem> {
         let refuse = |problem: &str, remedy| Err((problem.to_owned(), remedy));
         let next_hop = match self.next_hop {
             None if family.is_flowspec() => Ipv4Addr::UNSPECIFIED.into(),
@@ -71,7 +71,7 @@ impl RouteKeys {
             Some(address)
                 if Family::of(address) == family
                     && bgp::is_host(address)
-                    && !router.addresses.contains(&address.to_canonical()) =>
+                    && !ours.contains(&address.to_canonical()) =>
             {
                 address
             }
@@ -141,13 +141,13 @@ impl RouteKeys {
 
 pub(crate) fn routes(
     written: &BTreeMap<At<String>, RouteKeys>,
-    router: &Router,
+    ours: &[IpAddr],
 ) -> Checked<BTreeMap<Key, OwnRoute>> {
     let mut routes = BTreeMap::new();
     for (name, keys) in written {
         let located = |(problem, remedy): Problem| name.mistake(problem, remedy);
         let key = key(name).map_err(located)?;
-        let route = keys.check(key.family(), router).map_err(located)?;
+        let route = keys.check(key.family(), ours).map_err(located)?;
         let is_new = routes.insert(key, route).is_none();
         require(is_new, name, "this route is listed twice", "keep one entry")?;
         let problem = "the reflector originates 10,000 routes at most";
@@ -170,7 +170,7 @@ impl Config {
             .iter()
             .filter_map(|(key, keys)| Some((key, keys.as_ref()?)))
         {
-            let checked = keys.check(key.family(), &self.router);
+            let checked = keys.check(key.family(), &self.service_addresses);
             checked.map_err(|(problem, remedy)| Error::new(problem, remedy))?;
         }
         match edits.is_empty() {
