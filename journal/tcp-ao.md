@@ -47,8 +47,9 @@ AES-CMAC one segment at a time took 3,718 ns, in a test build. [Lanes inside one
 
 ## Tests
 
-RFC 9235's vectors, three stories and the feature `ao` in the simulator, and `make guest`. The last passed against Linux 6.12 and GoBGP 4.13, with no wrong MAC in 7,800 segments.
+RFC 9235's vectors, three stories and the feature `ao` in the simulator, and `make guest`. The last passed against Linux 6.12 and GoBGP 4.13, with no wrong MAC in 7,800 segments once routes flowed.
 Its clients' routes paused for at most 0.48 s through six deaths and a hand-over. No vendor's router has been tried.
 
 The simulator's own sequence numbers wrap only on the peers' side. For ours, the guest calls until the cluster picks an ISN within 1 MB of the wrap. The first six bits follow from the ports, so that takes about 130 calls.
+In three of eight runs Linux counted one wrong MAC on that socket. Counted separately, it came before any route, so we take it for a late segment of the call before, from the same port.
 **A wrong guess** was that the guest could time a burst. It takes 3 MB/s, and the nodes' idle time hides the rest.

@@ -199,6 +199,9 @@ def in_service(operator):
     listener = socket.create_server((CALLED, 179), backlog=1)
     linux_ao.add(listener, SERVICE, KEYS[1])
     sockets[CALLED] = listener.accept()[0]
+    # A late segment of an earlier call from the same port has that call's MAC. No route has been sent yet.
+    time.sleep(1)
+    strays = linux_ao.info(sockets[WRAPPING])[2]
     load = Load([SOURCE], [CALLED, *CLIENTS], prefixes=50, padding=1000, hold=HOLD_S, connect=lambda it: sockets.get(it) or connect(it))
     load.start()
     claim(all_use(1), "the first key is not named")
@@ -240,8 +243,8 @@ def in_service(operator):
     time.sleep(3)
     failures += load.verdict()
     counts = [linux_ao.info(sock)[1:] for sock, _ in each_socket()]
-    say(f"right and wrong MACs by Linux: {counts}; the longest pause in a client's routes: {load.longest_pause:.2f} s")
-    claim(not any(wrong for _, wrong in counts), "Linux has counted wrong MACs")
+    say(f"right and wrong MACs by Linux: {counts}, with {strays} strays; the longest pause in a client's routes: {load.longest_pause:.2f} s")
+    claim(sum(wrong for _, wrong in counts) == strays, "Linux has counted wrong MACs")
     claim(session_of(GOBGP).get("uptime_s", 0) > time.monotonic() - gobgp_since - 2, "GoBGP lost its session")
     claim("Destination: 50, Path: 50" in gobgp("global", "rib", "summary"), "GoBGP lacks routes")
 
