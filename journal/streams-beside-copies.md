@@ -25,7 +25,7 @@ A trace of `carrier` showed 90 streams ending each second. Its prototype had a p
 - **A link has four shares:** passes and commits have two parts each, and chunks of offers and orders for joiners one each. Passes used to take turns with up to 64 slots that were being copied.
 - **Input does not wait for the output that a joiner lacks.** Its first order has all that slow readers have not acknowledged, which is more than the room.
 
-A takeover still ends each membership. All members then hold the same view, so one step brings a group to the new owner's stream. In the traces all were members again within 200 ms.
+A takeover still ends each membership. All members then hold the same view, so one step brings a group to the new owner's stream. In a small run between sites, all were members again within 400 ms.
 
 ## What the simulator found
 
@@ -51,9 +51,18 @@ What a death cost in the first two of those runs, summed over the nodes:
 
 | seconds after it | what | against the time before |
 | --- | --- | --- |
-| 0 to 2, and again at each hand-over of slots | slow readers that have moved are encoded alone, as the new owner has yet to learn that they are slow | 18 to 43 MB of counted work a second, beside 60 to 100 of shared steps |
+| 0 to 2, and again at each hand-over of slots | slow readers that have moved are encoded alone, probably as the new owner has yet to learn that they are slow | 18 to 43 MB of counted work a second, beside 60 to 100 of shared steps |
 | 2 to 3 | slots are copied | sessions take 5.4 to 5.8 s a second, against 3.9 to 5.1 |
 | 2 to 4 | 130 maps a second | 0.3 s a second, over all stages |
 | throughout | old values for joiners; passes | no more than before |
 
 At most nine streams ended in a second.
+
+**Larger runs gave no figure.** Signed sites, `kestrel-kill --nodes 5` and `carrier` with 700,000 prefixes were each tried once, on a machine whose host took 15 to 17 of its 32 cores.
+All three reached their time limits before any death. In the first, two healthy nodes were taken out during the load.
+
+## What is left
+
+- Copies yield on a link, but not for processors. On four full cores, before the link had shares, the slowest changes went from 0.15 s to about 1 s for as long as copies were made. A cap on their rate under churn is untried.
+- A slow reader should keep its milestones when its slot moves.
+- A dead node's update groups go to two nodes, until slots are evened out five seconds later.
