@@ -28,6 +28,8 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Where does a burst wait between sites? | [far-bursts](far-bursts.md) |
 | What does TCP-MD5 cost, and why? | [signing](signing.md) |
 | How does a live session change its key? | [key-chains](key-chains.md) |
+| How does a session with TCP-AO move? | [tcp-ao](tcp-ao.md) |
+| How does one cluster peer in two ASes, and at several addresses? | [local-as](local-as.md) |
 | What does an export pass cost to send, and what do cheaper ACKs gain? | [cost-of-sending](cost-of-sending.md) |
 | How do standbys stay exact copies? | [session-journal](session-journal.md) |
 | How much may be on a link between nodes, and who goes first? | [link-credit](link-credit.md) |
@@ -36,6 +38,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What moves with a session, and when do its timers stand still? | [moving-timers](moving-timers.md) |
 | How does a flood of packets cost nobody else, and which node gets which peer? | [floods](floods.md), [slot-hash](slot-hash.md) |
 | How does a packet reach its owner, on one segment and across racks? | [doors](doors.md), [routed-steering](routed-steering.md) |
+| And where neither ARP nor BGP can move the address? | [steering-hook](steering-hook.md) |
 | Why does a planned move cost a peer no retransmission? | [replay-buffer](replay-buffer.md) |
 | Why our own codec, and what where the RFCs leave a choice? | [bgp-codec](bgp-codec.md) |
 | What is done about attributes that harm other routers? | [poisoned-attributes](poisoned-attributes.md) |
@@ -52,6 +55,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What moves when a node is added? | [placement](placement.md) |
 | Why do an update group's clients share a node? | [placement-by-group](placement-by-group.md) |
 | How does a node decide on several threads? | [lanes](lanes.md) |
+| What do ranked decisions cost, and larger steps in a round? | [ranked-decisions](ranked-decisions.md), [larger-rounds](larger-rounds.md) |
 | How does each family get a table of its own? | [tables](tables.md) |
 | How did a family become one file, and what do unused ones cost? | [family-seam](family-seam.md) |
 | When may a route be withdrawn, and from whom? | [one-quiet-barrier](one-quiet-barrier.md), [withdraw-barrier](withdraw-barrier.md) |
@@ -74,6 +78,9 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | How do slow clients share theirs, and how far apart are costly passes? | [slow-readers](slow-readers.md) |
 | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md), [keeping-what-fits](keeping-what-fits.md) |
+| How do many update groups share one step? | [factored-encoder](factored-encoder.md) |
+| What runs beside the thread that applies and exports? | [first-thread](first-thread.md) |
+| How do streams go on while copies are made? | [streams-beside-copies](streams-beside-copies.md) |
 | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |
 
 ## Pacing and latency
@@ -84,6 +91,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why does no peer's change wait for another's flood? | [urgent-before-bulk](urgent-before-bulk.md) |
 | How much may a flood have on its way, near and far? | [distance-and-credit](distance-and-credit.md) |
 | Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md), [shards-near-the-leader](shards-near-the-leader.md) |
+| What held signed sessions back between sites? | [signed-sites](signed-sites.md) |
 | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
 | How far may a flood run ahead of export, and why does a cold start wait? | [export-debt](export-debt.md) |
 | Why was a join slow while routes changed? | [joins-under-change](joins-under-change.md) |
@@ -147,6 +155,11 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why does a peer's first route wait? | [first-route-waits-for-disks](first-route-waits-for-disks.md) |
 | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
 | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
+| How are they learned without I/O, and without BGP-LS? | [inputs](inputs.md) |
+| How is each route's past kept? | [route-history](route-history.md) |
+| When has a change arrived? | [receipts](receipts.md) |
+| How is a peer drained, and a route originated? | [drains-and-own-routes](drains-and-own-routes.md) |
+| How do events reach syslog as one stream? | [syslog](syslog.md) |
 | What becomes of a path whose next hop BGP-LS has lost? | [unreachable-next-hops](unreachable-next-hops.md) |
 | How does a BMP collector see one router, and stay right? | [bmp](bmp.md) |
 

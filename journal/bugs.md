@@ -1060,6 +1060,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2121 | [a third feed no longer fitted into the same memory](bugs/bug-2121-third-path-makes-room-for-a-fourth.md) | mended |
 | 2140 | [at a far too low rate, a very long UPDATE outlasts a short hold time](bugs/bug-2140-long-message-at-a-low-rate.md) | **open** |
 | 2160 | [the first credit of thousands of sources can outrun export](bugs/bug-2160-first-credit-outruns-export.md) | **open**, and only inferred |
+| 2200 | [one unlucky sample paced a cold start](bugs/bug-2200-one-unlucky-sample-paces-a-cold-start.md) | **open in part** |
+| 2240 | [first tables never ended while VPN tables were loaded](bugs/bug-2240-first-tables-lose-to-a-load.md) | mended |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
+Nor do 2300 to 2303, 2320, 2340, 2341, 2360 and 2361, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook and the kernel's IGP.
 [Doubts that were tried](doubts.md) have a page of their own.
