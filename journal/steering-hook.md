@@ -30,6 +30,10 @@ A trial bound the address to one machine, whose death ended the sessions. A scri
 
 BFD was at first trusted again as soon as a peer's packet had reached the new target. A dead node's late request then took the route away for a second, and BIRD was declared down. Now no node vouches for a silence in the 10 s after a move.
 
+A tester found that the target did not count the packets of [its own sessions](bugs/bug-2400-hook-misses-own-sessions.md), and that [a removal](bugs/bug-2401-removal-outruns-the-hook.md) did not wait for the route.
+
 ## Left open
+
+A hand-over does not try the new nodes' hooks. If the target dies and the next one's hook succeeds without effect, only ingress failover moves on, which took 9 s and ended one session of five with that hold time.
 
 The simulator has no hook. A network that lets only the route's target send from the service address cannot work, as owners send directly.

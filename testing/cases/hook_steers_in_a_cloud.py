@@ -3,7 +3,7 @@
 
 No session with a hold time of 9 s ends, nor BIRD's with BFD, and P1 to P4 hold. The rows name what happens to the node that has the
 route: `faults` (killed, paused, and overruled by a late request), `departures` (drained, stopped, and needed while the others'
-hooks fail) and `upgrade`. CONTROL=1: the cloud obeys only the first node, so sessions must end.
+hooks fail), `restarts` (all nodes in turn), `removal` and `upgrade`. CONTROL=1: the cloud obeys only the first node, so sessions must end.
 """
 
 import os
@@ -156,6 +156,27 @@ def departures(cloud):
     yield "SIGTERM"
 
 
+def restarts(cloud):
+    """Bug 2400: sooner or later the next node to get the route owns all IPv6 sessions."""
+    for node in [cloud.target, *range(3), *range(3), *range(3)]:
+        cloud.old.signal(signal.SIGTERM, node)
+        assert wait_for(lambda: len(cloud.old.living()) < 3, 40), f"n{node} does not stop, and the route leads to m{cloud.target}"
+        assert cloud.target != node, "it has stopped before the route had moved"
+        cloud.old.start(node)
+    cloud.old.settle()
+    yield "a rolling restart"
+
+
+def removal(cloud):
+    """Bug 2401."""
+    first = cloud.target
+    status, text = cloud.old.do("node", "remove", f"n{first}", node=(first + 1) % 3, seconds=60)
+    assert status == 0 and cloud.target != first, f"removed before the route had moved: {text}"
+    cloud.old.kill(first)
+    time.sleep(DELAY_S)
+    yield "a removal"
+
+
 def upgrade(cloud):
     cloud.new.start()
     cloud.new.settle()
@@ -181,7 +202,7 @@ def check(net):
     load = Load(["198.19.0.1", "2001:db8:1::2"], ["198.19.1.1", "198.19.1.2", "2001:db8:1::1:1"], prefixes=100, hold=9)
     assert wait_for(lambda: "Up" in net.sh("p", f"birdc -s {net.files}/bird.ctl show bfd sessions", check=False), 20)
     load.start()
-    for event in {"faults": faults, "departures": departures, "upgrade": upgrade}[two_clusters.ROW](cloud):
+    for event in {it.__name__: it for it in (faults, departures, restarts, removal, upgrade)}[two_clusters.ROW](cloud):
         found = load.verdict() + ["BIRD's session has ended"] * bool(net.log("reflector: State changed to (stop|down|flush)"))
         say(f"{event}: UPDATEs paused for {load.longest_pause:.1f} s at most")
         if found:

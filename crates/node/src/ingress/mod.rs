@@ -434,6 +434,7 @@ impl Stage for Steering {
             }
             ToSteering::Delivered(times) => self.handle_deliveries(times, now),
             ToSteering::RackPeers(arrivals) => self.redirects.handle_arrivals(arrivals),
+            ToSteering::Arrivals(has_arrivals) => self.announcer.confirm(has_arrivals),
             ToSteering::BfdOverdue(scope) => self.call_roll(scope, bus, now),
             ToSteering::Stalled(peer) => {
                 if let Some((vip_port, view)) = &mut self.vip_port {

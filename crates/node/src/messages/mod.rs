@@ -62,6 +62,8 @@ pub(crate) enum ToSteering {
     /// In each IP version, when a peer behind the gateway last acknowledged bytes from our own port.
     Delivered([Option<Instant>; 2]),
     RackPeers(Vec<crate::rack_peers::Arrival>),
+    /// By IP version: segments of this node's own sessions have followed the steering hook's route.
+    Arrivals([bool; 2]),
     /// A BFD packet for this standby to send.
     BfdBy(NodeId, BfdPacket),
     /// Asks for [`ToSessions::Listening`].
@@ -412,6 +414,7 @@ impl ToSteering {
             | ToSteering::Answered(_)
             | ToSteering::Delivered(_)
             | ToSteering::RackPeers(_)
+            | ToSteering::Arrivals(_)
             | ToSteering::BfdBy(..)
             | ToSteering::BfdOverdue(_)
             | ToSteering::Listing(..)

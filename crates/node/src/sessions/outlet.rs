@@ -16,9 +16,11 @@ use crate::view::View;
 pub(super) struct Outlet {
     /// It holds no VIP, and asks for no gateway.
     pub(super) port: Port,
-    pub(super) rack_peers: RackPeers,
+    rack_peers: RackPeers,
     data_paths: DataPaths,
     wakes_peers: bool,
+    /// By IP version: a peer's segment has come from the link since steering was last told.
+    has_arrivals: [bool; 2],
     /// As steering was last told, by IP version.
     delivered_at: [Option<Instant>; 2],
     /// Emptied after every step, which bounds what is put in.
@@ -35,6 +37,7 @@ impl Outlet {
                 ..DataPaths::default()
             },
             wakes_peers: false,
+            has_arrivals: [false; 2],
             delivered_at: [None; 2],
             frames: VecDeque::new(),
         }
@@ -62,7 +65,23 @@ impl Outlet {
         self.follow(view);
     }
 
-    pub(super) fn report_rack_peers(&mut self, bus: &mut Bus) {
+    /// Takes a segment of one of this thread's sessions that has come from the link. Steering does not see those.
+    #[inline]
+    pub(super) fn note_arrival(&mut self, packet: &wire::Packet<'_>) {
+        let port = &self.port;
+        if !self.rack_peers.note(packet, |mac| port.is_gateway(mac)) {
+            self.has_arrivals[usize::from(packet.segment.src.is_ipv6())] = true;
+        }
+    }
+
+    pub(super) fn report_arrivals(&mut self, view: &View, bus: &mut Bus) {
+        let has_arrivals = std::mem::take(&mut self.has_arrivals);
+        if view.config.steering.has_hook
+            && has_arrivals.contains(&true)
+            && bus.has_room(Address::Steering)
+        {
+            bus.tell_steering(ToSteering::Arrivals(has_arrivals));
+        }
         let arrivals = self.rack_peers.take();
         if !arrivals.is_empty() && bus.has_room(Address::Steering) {
             bus.tell_steering(ToSteering::RackPeers(arrivals));

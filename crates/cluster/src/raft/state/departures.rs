@@ -86,7 +86,14 @@ impl State {
             details.is_some_and(|it| {
                 it.asked_to_leave.is_some() && !it.released && it.peer_check == PeerCheck::Done
             }) && !self.map.holds_anything(*node)
+                && !self.forwards_after_removal(*node)
         })
+    }
+
+    /// Whether a steering hook's route may still lead to this removed node, which gets no peer check.
+    pub(super) fn forwards_after_removal(&self, node: NodeId) -> bool {
+        let map = &self.map;
+        !map.settings.has_node(node) && map.tenure(node).is_some() && self.reports.awaits_hook(map)
     }
 
     /// Whether this process may exit, if those `present` have just answered the leader. Nodes that

@@ -330,7 +330,7 @@ impl State {
             .filter(|node| !configured.contains(node) && !self.voters.contains(**node));
         removed
             .copied()
-            .filter(|&node| !self.map.holds_anything(node))
+            .filter(|&node| !self.map.holds_anything(node) && !self.forwards_after_removal(node))
             .collect()
     }
 
