@@ -4,6 +4,7 @@
 //! it, and costs what it does from the nearest. A broken adjacency only raises costs, so a rise needs two nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use bgp::Prefix;
 use rib::RoasAndCosts;
@@ -14,11 +15,24 @@ use super::{Cluster, Update};
 /// One node's prefixes, each with its lowest metric.
 pub type KernelRoutes = BTreeMap<Prefix, u32>;
 
+/// One change of the IGP reaches all nodes within this time.
+const CONVERGENCE: Duration = Duration::from_secs(30);
+
+/// One node's metrics for one prefix.
+struct Metrics {
+    /// What a rise is measured from.
+    base: u32,
+    latest: u32,
+    latest_since: Instant,
+}
+
 /// Turns the nodes' routes into costs, for one term of one writer.
 #[derive(Default)]
 pub struct KernelLearner {
-    /// By node: the lowest metric that it has had for each prefix since that prefix's cost last rose.
-    lowest: BTreeMap<String, KernelRoutes>,
+    /// By node.
+    metrics: BTreeMap<String, BTreeMap<Prefix, Metrics>>,
+    /// The prefixes whose cost is below all nodes' metrics, as too few have shown the rise.
+    held: BTreeSet<Prefix>,
     /// The prefixes whose cost has been right for some routes that this writer has seen.
     /// The others may have risen between two writers.
     confirmed: BTreeSet<Prefix>,
@@ -31,6 +45,7 @@ impl KernelLearner {
         answers: &BTreeMap<String, KernelRoutes>,
         cluster: &Cluster,
         log: &RoasAndCosts,
+        now: Instant,
     ) -> Update {
         let (roots, last) = (roots_of(&cluster.config), log.cost_table());
         let columns = columns_of(&roots);
@@ -50,18 +65,26 @@ impl KernelLearner {
             summary.frozen = Some("no node has a route of the IGP in `igp.kernel_table`".into());
             return Update::of(summary, None);
         }
+        // After a loss of power, the first daemon's first routes are not the whole IGP.
+        if log.cost_extent() == Some(Extent::Restored)
+            && 2 * tables.len() < cluster.config.nodes.len()
+        {
+            summary.frozen = Some("most nodes have no route in `igp.kernel_table` yet".into());
+            return Update::of(summary, None);
+        }
         let last = last.filter(|table| table.columns.first() == columns.first());
         let is_everybody = tables.len() >= cluster.config.nodes.len();
         let mut rows = BTreeMap::new();
         for prefix in BTreeSet::from_iter(tables.iter().flat_map(|(_, routes)| routes.keys())) {
             let known = last.as_ref().and_then(|table| table.rows.get(prefix));
             let known = known.map_or(NO_ROUTE, |costs| costs[0]);
-            let cost = self.cost(*prefix, known, &tables, is_everybody);
+            let cost = self.cost(*prefix, known, &tables, is_everybody, now);
             rows.extend(cost.map(|cost| (*prefix, vec![cost])));
         }
         self.confirmed.retain(|prefix| rows.contains_key(prefix));
-        (self.lowest).retain(|node, _| cluster.config.node(node).is_some());
-        for routes in self.lowest.values_mut() {
+        self.held.retain(|prefix| rows.contains_key(prefix));
+        (self.metrics).retain(|node, _| cluster.config.node(node).is_some());
+        for routes in self.metrics.values_mut() {
             routes.retain(|prefix, _| rows.contains_key(prefix));
         }
         let hosts = rows
@@ -83,6 +106,7 @@ impl KernelLearner {
         known: u32,
         tables: &[(&String, &KernelRoutes)],
         is_everybody: bool,
+        now: Instant,
     ) -> Option<u32> {
         let metrics =
             || (tables.iter()).map(|&(node, routes)| (node, routes.get(&prefix).copied()));
@@ -91,25 +115,46 @@ impl KernelLearner {
             return None;
         }
         let nearest = metrics().filter_map(|(_, metric)| metric).min()?;
+        // A rise that has left the cost right is no witness for a later one, which may be one node's fault.
+        if !self.held.remove(&prefix) {
+            let all = self.metrics.values_mut();
+            for seen in all.filter_map(|routes| routes.get_mut(&prefix)) {
+                if now >= seen.latest_since + CONVERGENCE {
+                    seen.base = seen.latest;
+                }
+            }
+        }
         let has_risen = |(node, metric): &(&String, Option<u32>)| {
-            let lowest = self.lowest.get(*node).and_then(|all| all.get(&prefix));
-            lowest.is_some_and(|&lowest| metric.is_none_or(|metric| metric > lowest))
+            let seen = self.metrics.get(*node).and_then(|all| all.get(&prefix));
+            seen.is_some_and(|seen| metric.is_none_or(|metric| metric > seen.base))
         };
         let is_agreed = metrics().filter(has_risen).count() >= tables.len().min(2);
         let is_first_whole_view =
             is_everybody && reaching == tables.len() && !self.confirmed.contains(&prefix);
         let rises = nearest > known && (is_agreed || is_first_whole_view);
         for (node, metric) in metrics().filter_map(|(node, metric)| Some((node, metric?))) {
-            if !self.lowest.contains_key(node) {
-                self.lowest.insert(node.clone(), KernelRoutes::new());
+            if !self.metrics.contains_key(node) {
+                self.metrics.insert(node.clone(), BTreeMap::new());
             }
-            let lowest = self.lowest.get_mut(node)?.entry(prefix).or_insert(metric);
-            *lowest = if rises { metric } else { metric.min(*lowest) };
+            let seen = self
+                .metrics
+                .get_mut(node)?
+                .entry(prefix)
+                .or_insert(Metrics {
+                    base: metric,
+                    latest: metric,
+                    latest_since: now,
+                });
+            seen.base = if rises { metric } else { metric.min(seen.base) };
+            if seen.latest != metric {
+                (seen.latest, seen.latest_since) = (metric, now);
+            }
         }
         if rises || nearest <= known {
             self.confirmed.insert(prefix);
             return Some(nearest.min(NO_ROUTE - 1));
         }
+        self.held.insert(prefix);
         Some(known)
     }
 }
@@ -133,6 +178,7 @@ mod tests {
         learner: KernelLearner,
         log: RoasAndCosts,
         cluster: Cluster,
+        now: Instant,
     }
 
     impl Writer {
@@ -148,6 +194,7 @@ mod tests {
             Writer {
                 learner: KernelLearner::default(),
                 log: RoasAndCosts::default(),
+                now: Instant::now(),
                 cluster: Cluster {
                     config: config.unwrap().into(),
                     version: rib::PolicyVersion(1),
@@ -171,7 +218,9 @@ mod tests {
                 Some((format!("n{node}"), routes))
             };
             let answers = metrics.into_iter().enumerate().filter_map(answer).collect();
-            let update = self.learner.update(&answers, &self.cluster, &self.log);
+            let update = self
+                .learner
+                .update(&answers, &self.cluster, &self.log, self.now);
             update.apply(&mut self.log);
             let config = &self.cluster.config;
             (self.log.resolve(config, PE).1).then(|| self.log.cost(&config.locations[0], PE))
@@ -204,6 +253,34 @@ mod tests {
         assert!(writer.log.cost_summary().unwrap().frozen.is_some());
         assert_eq!(writer.sees([10, LOST, LOST]), None);
         assert_eq!(writer.sees([DEAD, 20, LOST]), Some(20));
+    }
+
+    #[test]
+    fn bug_2403_an_old_rise_far_away_is_no_witness_for_a_fault_of_the_nearest_node() {
+        let mut writer = Writer::new();
+        writer.sees([10, 20, 30]);
+        writer.sees([10, 20, 31]);
+        writer.now += CONVERGENCE;
+        for fault in [LOST, 60] {
+            assert_eq!(writer.sees([fault, 20, 31]), Some(10));
+        }
+        writer.now += CONVERGENCE;
+        assert_eq!(writer.sees([60, 25, 31]), Some(25), "a held rise stays one");
+        writer.sees([60, 25, 40]);
+        assert_eq!(writer.sees([60, 34, 40]), Some(34), "the far node is first");
+    }
+
+    #[test]
+    fn bug_2402_saved_costs_stay_until_half_of_the_nodes_have_routes() {
+        let mut writer = Writer::new();
+        writer.sees([10, 20, 30]);
+        let mut saved = writer.log.cost_table().unwrap();
+        saved.extent = Extent::Restored;
+        let mut writer = Writer::new();
+        writer.log.set_costs(saved);
+        assert_eq!(writer.sees([EMPTY; 3]), Some(10));
+        assert_eq!(writer.sees([LOST, EMPTY, EMPTY]), Some(10));
+        assert_eq!(writer.sees([LOST, LOST, EMPTY]), None);
     }
 
     #[test]

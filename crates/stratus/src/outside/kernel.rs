@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bgp::Prefix;
 use futures_util::future::join_all;
@@ -60,9 +60,15 @@ pub(super) async fn run(log: Log<'_>, table: u32, budget_bytes: usize) {
             }
         }
         let writer = log.writer().await;
-        let present = Some((answers, writer.version, writer.has_reached_config));
+        // A change of the table ends this task only some time later, and these are not the new roots' costs.
+        let present = (writer.config.kernel_table() == Some(table)).then_some((
+            answers,
+            writer.version,
+            writer.has_reached_config,
+        ));
         if let Some((answers, ..)) = present.as_ref().filter(|_| present != last) {
-            let update = learner.update(answers, &cluster_of(&writer), &writer.roas_and_costs);
+            let cluster = cluster_of(&writer);
+            let update = learner.update(answers, &cluster, &writer.roas_and_costs, Instant::now());
             log.commit(|wanted| update.apply(wanted)).await;
         }
         last = present;
