@@ -39,4 +39,5 @@ A prefix is reached if half of the nodes with routes reach it, so neither one br
 - **Measuring each node from its lowest metric** made [any old rise a witness](bugs/bug-2403-old-rise-is-a-witness.md). A metric that has stood for 30 s beside a right cost is now the measure.
 - FRR installs every route with the metric 20, and can give no costs.
 
-With a dead interval of 4 s, a client followed a PE's loss after 4.1 s under IS-IS and 4.6 to 5.0 s under OSPF. No large table was timed.
+With a dead interval of 4 s, a client followed a PE's loss after 4.1 s under IS-IS and 4.6 to 5.0 s under OSPF.
+With 20,000 prefixes on three nodes, a client followed a change in 0.3 to 0.6 s, and each idle node took 10 to 14% of a core, against 5% with two prefixes (one run, on a busy machine).
