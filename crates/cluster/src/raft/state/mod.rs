@@ -212,6 +212,11 @@ impl State {
         self
     }
 
+    /// True unless it has come from a garbled snapshot.
+    pub(crate) fn has_details_of_each_node(&self) -> bool {
+        (self.map.nodes.keys()).all(|node| self.details.contains_key(node))
+    }
+
     /// Whether some voter is no longer configured, or has yet to leave a joint record.
     pub(crate) fn is_relisting(&self) -> bool {
         self.voters.is_joint()
