@@ -32,7 +32,8 @@ A takeover still ends each membership. All members then hold the same view, so o
 A member that had stopped reading just before its stream fell quiet held its slot's low watermark, so the joiner never had all the old values. Only later passes told a member that it had fallen behind.
 The joiner used to hide that. Such a member now leaves when it has held the low watermark for half a second.
 
-`a_joiner_carries_members_on_alone` fails if the joiner is reported before the members have recorded. **It does not notice** if members never wait for the joiner's passes, or if one may join too early. Those windows are shorter than the log's round trip.
+`a_joiner_carries_members_on_alone` fails if the joiner is reported before the members have recorded. It does not notice if members never wait for the joiner's passes, or if one may join too early, as those windows are shorter than the log's round trip.
+So a tester wrote `partition/switch_tests.rs`, whose log takes no time, and which delays the link and the offers at random. Without `begin_switch` the next owner sends other bytes, and without `may_join_at` it loses the session.
 
 ## Figures
 

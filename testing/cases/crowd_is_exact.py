@@ -46,6 +46,7 @@ from speakers import (
     run_lab,
     say,
     settle,
+    spread,
     threads_of,
 )
 
@@ -443,7 +444,7 @@ class World:
         if is_uneven:
             fault("heal")
         if is_uneven or end == ["heal"]:
-            spread(self.lab)
+            spread(self.lab, DELAY)
         time.sleep(0.5)
 
     def converge(self, name):
@@ -488,11 +489,6 @@ class World:
         say(dict(COUNTS))
 
 
-def spread(lab):
-    if DELAY:
-        lab.fault("delay", DELAY, "all", "port=nodes", "with=other-zones")
-
-
 def check(lab):
     say(f"seed {SEED}: {NODES=} {THREADS=} {FLAGS} {RATE=} {HOLD=} {SIGNED=} {MSS=} {DELAY=} {SLEEPERS=}", time.strftime("%T"))
     forks = multiprocessing.get_context("fork")
@@ -501,7 +497,7 @@ def check(lab):
     tap.start()
     threading.excepthook = lambda it: (threading.__excepthook__(it), complain("exception", repr(it.exc_value)))
     try:
-        spread(lab)
+        spread(lab, DELAY)
         assert settle(lab)
         world = World(lab, draw := random.Random(SEED))
         for _ in range(ROUNDS):

@@ -7,6 +7,7 @@ and that a fault with quiet input causes no UPDATE. Routes return under other or
 
 WITHOUT=a,b leaves out some of: faults, policy, refresh, reconnect, lag, churn, flap, moves. NODES, THREADS, BLOCKS (of SIZE prefixes),
 PAD (bytes), RATE (changes a second), PACE (seconds between changes of policy) and the other settings below override the draw.
+DELAY (ms, one way) puts the nodes into three zones, between which an offer fills over several steps.
 The released program f675947c is the control: it fails."""
 
 import collections
@@ -32,6 +33,7 @@ FILTERED = {"p": 0, "q": 1, "r": 2}
 # The earlier source wins. The last one is a non-client, so its routes are hidden from `mesh`.
 SOURCES = ["198.18.1.1", "198.19.0.2", "198.19.4.200"]
 SIZE, CLIENTS = int(ENV("SIZE", 3)), int(ENV("CLIENTS", 14))
+DELAY = int(ENV("DELAY", 0))
 KEYS = [[route(FAMILIES[n % 2], f"{16 + n % 3}.{n % 251}.{n // 251}.{i}/32", n % 7) for i in range(SIZE)] for n in range(BLOCKS)]
 if CROWDED := drawn("CROWDED", [0, 0, 1]):
     # Thousands of route distinguishers have the same prefix, and so next to the same position.
@@ -286,6 +288,7 @@ class World:
         time.sleep(draw.choice([0.2, 2, 3]))
         if end:
             self.lab.fault(end, *[*nodes] * (end != "heal"))
+        spread(self.lab, DELAY)
         time.sleep(1)
         COUNTS["faults"] += 1
 
@@ -330,6 +333,7 @@ class World:
 
 def check(lab):
     say(f"seed {SEED}: {NODES=} {THREADS=} {BLOCKS=} {PAD=} {RATE=} {ORIGINS=} {CROWDED=} {HARSH=} {HERD=} {LATE=}", time.strftime("%T"))
+    begin_far_apart(lab, DELAY)
     world, draw = World(lab), random.Random(SEED)
     with open(f"{lab.files}/stratus.toml") as file:
         world.tail = file.read().split(render(FIRST))[1]
@@ -342,4 +346,4 @@ def check(lab):
 
 FIRST = {"in": 0, "out": 0, "drop": 0, "cost": 0}
 if __name__ == "__main__":
-    run_lab(check, render(FIRST), NODES, ["--threads", THREADS], seconds=150 + 150 * ROUNDS)
+    run_lab(check, render(FIRST), NODES, ["--threads", THREADS, *["--zones", 3] * bool(DELAY)], seconds=150 + 150 * ROUNDS)

@@ -4,7 +4,8 @@
 Clients read 20 KB/s to 1 MB/s and now and then stall, and a third of them take two paths. None may lack a prefix or a MAC, or be sent a
 step back, a repeat or a needless withdrawal. Every few seconds some MACs move. In the end each table must be right, and counters and ages must agree with the wire.
 
-DO chooses among: refreshes, policies, rates (of `link_mbit`), kills and upgrades. STRATUS_SECOND_BIN may name another release, and BUDGET sets the memory budget in MiB."""
+DO chooses among: refreshes, policies, rates (of `link_mbit`), kills and upgrades. STRATUS_SECOND_BIN may name another release, and BUDGET sets the memory budget in MiB.
+DELAY (ms, one way) puts the nodes into three zones."""
 
 import collections
 
@@ -12,6 +13,7 @@ from caveats import *
 
 SEED, CLIENTS, SECONDS = int(sys.argv[1]), int(ENV("CLIENTS", "24")), int(ENV("SECONDS_OF_CHURN", "35"))
 DO = [it for it in ENV("DO", "refreshes,policies,kills").split(",") if it]
+DELAY = int(ENV("DELAY", "0"))
 RATES = 20_000, 50_000, 100_000, 200_000, 400_000, 1_000_000, 0
 BLOCKS, TENANTS, EACH, BLOCKS_PER_TICK, TICK_S = 1500, 250, 20, 16, 0.02
 ORIGINS, PADDING = int(ENV("ORIGINS", "1")), attribute(0xC0, 200, bytes(int(ENV("PAD", "500"))))
@@ -153,6 +155,7 @@ def misreported(lab, sources, clients):
 
 
 def check(lab):
+    begin_far_apart(lab, DELAY)
     assert settle(lab)
     draw, sources, meds = random.Random(SEED), Sources(), [0]
     clients = [connect(f"198.19.{1 + (n % 3 == 0)}.{n + 1}", [V4, EVPN], Client, add_path=int(n % 3 == 0)) for n in range(CLIENTS)]
@@ -237,4 +240,4 @@ def check(lab):
 
 if "upgrades" in DO:
     os.environ.setdefault("STRATUS_SECOND_BIN", STRATUS)
-run_lab(check, render(0), seconds=200)
+run_lab(check, render(0), flags=["--zones", 3] * bool(DELAY), seconds=200)

@@ -65,6 +65,8 @@ mod streams;
 mod succession;
 mod summary;
 #[cfg(test)]
+mod switch_tests;
+#[cfg(test)]
 mod tests;
 mod ticks;
 mod transmit;
