@@ -46,3 +46,7 @@ Nothing probes the route to a further address, so a router that lacks that route
 
 `acquired_network.py` holds the paths against FRR 8.4, which has no `local-as` for iBGP. The simulator's feature `merger` mixes all of it with its faults.
 `old_reflectors_address.py` tests further addresses, which the simulator does not have.
+`mergers_at_random.py` holds 32 update groups against a model. It fails in its first round if `form_class` leaves out the meshed cluster.
+
+In one run each, a tester also took further addresses through deaths and a hand-over with three doors, with a steering hook, and with three racks.
+With racks, routes paused for up to 1.6 s, at the router's own address too, and for 1.2 s in a run without further addresses.

@@ -51,5 +51,8 @@ RFC 9235's vectors, three stories and the feature `ao` in the simulator, and `ma
 Its clients' routes paused for at most 0.48 s through six deaths and a hand-over. No vendor's router has been tried.
 
 The simulator's own sequence numbers wrap only on the peers' side. For ours, the guest calls until the cluster picks an ISN within 1 MB of the wrap. The first six bits follow from the ports, so that takes about 130 calls.
-In three of eight runs Linux counted one wrong MAC on that socket. Counted separately, it came before any route, so we take it for a late segment of the call before, from the same port.
+In three of eight runs Linux counted one wrong MAC on that socket. Counted separately, it came before any route, so we took it for a late segment of the call before, from the same port.
+A second reader confirmed that. After three quick calls, 47 of 80 sockets on the same port counted one, and none of 80 on a fresh port. In the three captures that were read, it was our reset of the call before.
+
+Against Linux, a peer's reset while its owner was frozen withdrew its routes in 0.2 s, in six tries of six. In four of four it was lost, as the frozen node also held the service address. No node can replay that one, so the hold timer must end the session.
 **A wrong guess** was that the guest could time a burst. It takes 3 MB/s, and the nodes' idle time hides the rest.
