@@ -74,3 +74,12 @@ c03bcf7d also has the route history and other changes of that hour.
 - **The burst's p99 was 75 to 86 ms in the shorter scenario.** Passes 8 or 12 ms apart, tidying in slices of an eighth, and spreading links of 512 changes each left it as it was. The first thread is busy for three quarters of the time, and its longest step is mostly under 10 ms.
   With 100 PEs p99 is 23 ms, and withdrawals take only 5 to 8 ms longer than announcements. The patch has the lab list delays by kind, source and time. That should be run at full size next.
 - The deciding thread still waits for the Loc-RIB's lock. In a load that only holds it to the pace of applying.
+
+## A tester's runs
+
+They found no fault. Nodes had six threads, and a trace showed that steps and batches were spread. For the small cases a scratch build lowered both thresholds.
+`services` passed at a tenth and a fifth of its size, with deaths and hand-overs in mid-load, and so did three runs of `memberships_at_random.py` and six of the cases on the order of withdrawals.
+`join` cut a step only in `memberships_at_random.py`, 44 times. A planted panic and loop in a VPN flood quarantined only their own routes.
+[A VPN or EVPN flood](../testing/cases/vpn_flood_closes_its_source.py) closes only its source. Some 7% of route memory then stays taken, as at 2ac45ee2, which fits bug 1563.
+
+`hand-over.toml` fails on busy cores with "the upgrade outlasted the churn", and breaks no promise then. Side by side, 2ac45ee2 and 6a3b4ac1 failed so on the same two seeds of six.
