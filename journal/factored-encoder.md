@@ -47,7 +47,7 @@ With those slices, without LTO, and one run each on a host that took 1 to 4 core
 | | result |
 | --- | --- |
 | all five phases, with 100,000 prefixes and no trickle | **Passed** in 191 s, with 2.3 billion advertisements checked. The p99 was 1.7 s in `burst`, 5.4 s in `death`, 4.4 s in `return` and 2.2 s in `slower-readers`. |
-| its burst with `--policies 300` | The tables ended right, but the p99 was **21 s**, and a healthy node was taken out. The cause of that was not found, and the old program was not run. |
+| its burst with `--policies 300` | The tables ended right, but the p99 was **21 s**, and a healthy node was taken out. The cause of that was not found, and the old program was not run. [Bug 2500](bugs/bug-2500-many-groups-make-a-long-turn.md) may be it. |
 | the burst without those slices, and with them | 11.8 s with 7 cores stolen, and 5.1 s with 3. That pair shows nothing. |
 
 ### The cold start at full size
