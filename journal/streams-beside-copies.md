@@ -32,7 +32,8 @@ A takeover still ends each membership. All members then hold the same view, so o
 A member that had stopped reading just before its stream fell quiet held its slot's low watermark, so the joiner never had all the old values. Only later passes told a member that it had fallen behind.
 The joiner used to hide that. Such a member now leaves when it has held the low watermark for half a second.
 
-`a_joiner_carries_members_on_alone` fails if the joiner is reported before the members have recorded. **It does not notice** if members never wait for the joiner's passes, or if one may join too early. Those windows are shorter than the log's round trip.
+`a_joiner_carries_members_on_alone` fails if the joiner is reported before the members have recorded. It does not notice if members never wait for the joiner's passes, or if one may join too early, as those windows are shorter than the log's round trip.
+So a tester wrote `partition/switch_tests.rs`, whose log takes no time, and which delays the link and the offers at random. Without `begin_switch` the next owner sends other bytes, and without `may_join_at` it loses the session.
 
 ## Figures
 
@@ -66,3 +67,5 @@ All three reached their time limits before any death. In the first, two healthy 
 - Copies yield on a link, but not for processors. On four full cores, before the link had shares, the slowest changes went from 0.15 s to about 1 s for as long as copies were made. A cap on their rate under churn is untried.
 - A slow reader should keep its milestones when its slot moves.
 - A dead node's update groups go to two nodes, until slots are evened out five seconds later.
+- Clients may wait longer while a node returns behind a very narrow link. In `narrow_joiner_keeps_promises.py`, at 3 Mbit/s on busy cores, the longest pause was 3.8 to 5.3 s in five returns of six, against 0.5 to 3.8 s (median 1.7) at 2ac45ee2.
+  The cause was not traced. No session ended in three runs, while 2ac45ee2 lost some in two of three.
