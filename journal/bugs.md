@@ -1062,7 +1062,13 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2160 | [the first credit of thousands of sources can outrun export](bugs/bug-2160-first-credit-outruns-export.md) | **open**, and only inferred |
 | 2200 | [one unlucky sample paced a cold start](bugs/bug-2200-one-unlucky-sample-paces-a-cold-start.md) | **open in part** |
 | 2240 | [first tables never ended while VPN tables were loaded](bugs/bug-2240-first-tables-lose-to-a-load.md) | mended |
+| 2400 | [with a steering hook, a drain or SIGTERM could wait for ever](bugs/bug-2400-hook-misses-own-sessions.md) | mended |
+| 2401 | [`node remove` let the node with the hook's route go too early](bugs/bug-2401-removal-outruns-the-hook.md) | mended |
+| 2402 | [with `igp.kernel_table`, a cold start ignored the saved costs](bugs/bug-2402-kernel-costs-are-not-restored.md) | mended |
+| 2403 | [with `igp.kernel_table`, one node's fault changed best paths](bugs/bug-2403-old-rise-is-a-witness.md) | mended |
+| 2404 | [a change to `routers` could give a named location the kernel's costs](bugs/bug-2404-kernel-costs-under-new-routers.md) | mended |
+| 2500 | [many update groups make a long turn](bugs/bug-2500-many-groups-make-a-long-turn.md) | **open** |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
-Nor do 2300 to 2303, 2320, 2340, 2341, 2360 and 2361, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook and the kernel's IGP.
+Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -32,6 +32,8 @@ One node's broken adjacency must change no best path, and nodes in different sit
 
 A prefix is reached if half of the nodes with routes reach it, so neither one broken table nor one stale table counts.
 
+If every table has too many prefixes, only the log says so.
+
 ### What failed
 
 - **BIRD 2.0.12 leaves the old kernel route behind when `krt_metric` changes,** so a cost never rose. The metric is part of the route's key. Hence `krt_rtt`, which a replacement does change.

@@ -36,4 +36,6 @@ A tester found that the target did not count the packets of [its own sessions](b
 
 A hand-over does not try the new nodes' hooks. If the target dies and the next one's hook succeeds without effect, only ingress failover moves on, which took 9 s and ended one session of five with that hold time.
 
+A hand-over does not try the new nodes' hooks. If the next node's hook succeeds without effect after a death, the route moves on only after 9 s, which ended one of five sessions.
+A node whose hook fails is shown as one that its doors' packets do not reach, and only its log names the hook.
 The simulator has no hook. A network that lets only the route's target send from the service address cannot work, as owners send directly.
