@@ -13,7 +13,7 @@ use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, value};
 use crate::check::{Checked, require};
 use crate::file::{At, RouteKeys};
 use crate::policy::one_community;
-use crate::{Config, Error, Router};
+use crate::{Config, Error};
 
 /// The address from which our own routes seem to come. No peer can have it.
 pub const OWN_SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
@@ -22,6 +22,8 @@ pub const OWN_SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const MOST_ROUTES: usize = 10_000;
 /// So many of any kind fit a plain UPDATE.
 const MOST_COMMUNITIES: usize = 100;
+/// With those communities, such a rule still fits.
+const LONGEST_RULE_BYTES: usize = 2000;
 /// The type of the traffic-rate-bytes action (RFC 8955 section 7.1).
 const TRAFFIC_RATE: u64 = 0x8006 << 48;
 
@@ -48,11 +50,16 @@ fn key(text: &str) -> Result<Key, Problem> {
     let host = (text.parse().ok()).map(|address: IpAddr| bgp::Prefix::from(address).into());
     let key: Key = (host.or(text.parse().ok())).ok_or((format!("`{text}` is no route"), remedy))?;
     let family = key.family();
-    if text
-        .parse::<ipnet::IpNet>()
-        .is_ok_and(|it| it != it.trunc())
-    {
-        Err((format!("`{text}` has bits set beyond its length"), remedy))
+    // A mistyped length would discard the traffic of a whole network.
+    let is_too_short = |part: &&str| {
+        part.parse::<ipnet::IpNet>()
+            .is_ok_and(|it| it != it.trunc())
+    };
+    if let Some(prefix) = text.split([',', '=', '@']).find(is_too_short) {
+        Err((format!("`{prefix}` has bits set beyond its length"), remedy))
+    } else if matches!(&key, Key::Opaque(rule) if rule.bytes().len() > LONGEST_RULE_BYTES) {
+        let problem = format!("a rule takes {LONGEST_RULE_BYTES} bytes at most");
+        Err((problem, "split it into several"))
     } else if Family::UNICAST.contains(&family) || family.is_flowspec() {
         Ok(key)
     } else {
@@ -61,7 +68,7 @@ fn key(text: &str) -> Result<Key, Problem> {
 }
 
 impl RouteKeys {
-    fn check(&self, family: Family, router: &Router) -> Result<OwnRoute, Problem> {
+    fn check(&self, family: Family, service_addresses: &[IpAddr]) -> Result<OwnRoute, Problem> {
         let refuse = |problem: &str, remedy| Err((problem.to_owned(), remedy));
         let next_hop = match self.next_hop {
             None if family.is_flowspec() => Ipv4Addr::UNSPECIFIED.into(),
@@ -71,7 +78,7 @@ impl RouteKeys {
             Some(address)
                 if Family::of(address) == family
                     && bgp::is_host(address)
-                    && !router.addresses.contains(&address.to_canonical()) =>
+                    && !service_addresses.contains(&address.to_canonical()) =>
             {
                 address
             }
@@ -141,13 +148,15 @@ impl RouteKeys {
 
 pub(crate) fn routes(
     written: &BTreeMap<At<String>, RouteKeys>,
-    router: &Router,
+    service_addresses: &[IpAddr],
 ) -> Checked<BTreeMap<Key, OwnRoute>> {
     let mut routes = BTreeMap::new();
     for (name, keys) in written {
         let located = |(problem, remedy): Problem| name.mistake(problem, remedy);
         let key = key(name).map_err(located)?;
-        let route = keys.check(key.family(), router).map_err(located)?;
+        let route = keys
+            .check(key.family(), service_addresses)
+            .map_err(located)?;
         let is_new = routes.insert(key, route).is_none();
         require(is_new, name, "this route is listed twice", "keep one entry")?;
         let problem = "the reflector originates 10,000 routes at most";
@@ -170,7 +179,7 @@ impl Config {
             .iter()
             .filter_map(|(key, keys)| Some((key, keys.as_ref()?)))
         {
-            let checked = keys.check(key.family(), &self.router);
+            let checked = keys.check(key.family(), &self.service_addresses);
             checked.map_err(|(problem, remedy)| Error::new(problem, remedy))?;
         }
         match edits.is_empty() {

@@ -28,6 +28,8 @@ const KEPT_FORMER_NODES: usize = 64;
 const KEPT_HELD_PEERS: usize = 1024;
 /// The comment of `peer disable`, before the address.
 pub const DISABLED_PEER: &str = "disabled peer ";
+/// The comment of an expiry, before the routes.
+pub const EXPIRED_ROUTE: &str = "expired: route ";
 
 /// A version of the configuration.
 #[allow(missing_docs)]
@@ -330,12 +332,18 @@ impl History {
             .find_map(|(own, text)| (own == version).then_some(text))
     }
 
-    /// The version that undoes the last change. A confirmation is a version but no change, so this
-    /// looks past those that have the text `in_force`.
+    /// The version that undoes the last change. A confirmation keeps the text and an expiry cannot
+    /// be undone, so this looks past both.
     pub fn before_last_change(&self, in_force: &str) -> Option<u64> {
         let pending = self.confirm_within_s.is_some();
-        self.texts(in_force)
-            .find_map(|(version, text)| (pending || text != in_force).then_some(version))
+        let notes = self.earlier.iter().map(|(it, _)| (&it.comment, &it.by));
+        let later_notes = [(&self.comment, &self.by)].into_iter().chain(notes);
+        let mut later_text = in_force;
+        (self.texts(in_force).zip(later_notes)).find_map(|((version, text), (comment, by))| {
+            let is_expiry = by.is_none() && comment.starts_with(EXPIRED_ROUTE);
+            let has_changed = std::mem::replace(&mut later_text, text) != text;
+            (pending || has_changed && !is_expiry).then_some(version)
+        })
     }
 }
 
@@ -690,6 +698,20 @@ mod tests {
         assert_eq!(confirmed.before_last_change("new"), Some(1));
         confirmed.confirm_within_s = Some(5);
         assert_eq!(confirmed.before_last_change("new"), Some(2));
+    }
+
+    /// Bug 2425.
+    #[test]
+    fn a_rollback_looks_past_expiries() {
+        let expiry = || Entry {
+            comment: format!("{EXPIRED_ROUTE}192.0.2.7/32"),
+            ..Entry::at(0)
+        };
+        let applied = History::decode("").after(1, "old, a, b", Entry::at(0));
+        let expired = (applied.after(2, "new, a, b", expiry())).after(3, "new, b", expiry());
+        assert_eq!(expired.before_last_change("new"), Some(1));
+        let confirmed = expired.after_repeat(4, Entry::at(0));
+        assert_eq!(confirmed.before_last_change("new"), Some(1));
     }
 }
 

@@ -466,11 +466,13 @@ impl Running {
             Terms::Rollback { has_timed_out } => {
                 (history.has_timed_out, history.is_rollback) = (has_timed_out, true)
             }
-            Terms::Forced | Terms::Expiry => {}
+            // A rollback looks past an expiry, and must not bring back what has timed out.
+            Terms::Expiry => history.has_timed_out = self.history.has_timed_out,
+            Terms::Forced => {}
         }
         let revision = history.current(self.version + 1).revision;
         // Whoever asked for the timer may try the same file again.
-        if !history.has_timed_out {
+        if !history.has_timed_out || matches!(terms, Terms::Expiry) {
             history.edits.add(revision.clone(), by, origin, changes);
         }
         let last_edit = history.edits.last();

@@ -56,7 +56,7 @@ pub(crate) enum Progress {
 )]
 #[serde(rename_all = "lowercase")]
 pub enum Delay {
-    /// It has lost its connection, and may keep our earlier routes meanwhile.
+    /// It may keep routes of an earlier session: it has lost its connection, or awaits our End-of-RIB.
     Restarting,
     /// Some of the change has yet to be written for it.
     Unsent,

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use config::{Config, Verdict};
-use rib::{LogIndex, PolicyVersion};
+use rib::{LocRib, LogIndex, PolicyVersion};
 
 use super::Worker;
 use crate::receipt::{Answer, Inquiry, Progress};
 use crate::sessions::journal::Phase;
 use crate::sessions::session::Session;
+use crate::view::View;
 
 impl Worker {
     /// How far the peers have come whose sessions this thread owns.
@@ -24,6 +25,7 @@ impl Worker {
         let view = &slots.view;
         let changed = self.with_table(|table| {
             let has_all = table.oldest_version() >= version
+                && has_first_own_routes(table, view)
                 && table.applied() >= inquiry.change
                 && table.barrier() >= inquiry.change.min(table.changed());
             has_all.then(|| table.changed())
@@ -51,6 +53,14 @@ impl Worker {
     }
 }
 
+/// No shard states the first version of a generation, so only the table shows whether its own routes are decided.
+fn has_first_own_routes(table: &LocRib, view: &View) -> bool {
+    let first = PolicyVersion::default();
+    table.oldest_version() > first
+        || view.policy_version() == first
+            && (view.config.routes.keys()).all(|key| table.get(key.clone()).is_some())
+}
+
 /// None unless its peer may hold routes of ours, or be due some.
 fn progress(
     session: &Session,
@@ -59,6 +69,8 @@ fn progress(
 ) -> Option<Progress> {
     let group = config.peer(session.address()).map(|peer| &*peer.group);
     let agreed = match &session.replica.phase {
+        // Only our End-of-RIB takes away what the peer has kept from an earlier session.
+        Phase::Established(_) if session.is_deferrable() => return Some(Progress::Restarting),
         Phase::Established(_) => session.replica.phase.established()?,
         Phase::Restarting(_) => {
             let is_client = group.is_some_and(|it| {
@@ -71,11 +83,12 @@ fn progress(
     let held = session.adj_rib_out();
     let is_sent = (target.zip(group))
         .is_some_and(|(target, group)| held.has_reached(target, (config, group, &agreed.dialect)));
+    let may_hold_routes = !held.holds_nothing() || agreed.graceful_restart.is_some();
     Some(match is_sent {
         false => Progress::Unsent,
         true => Progress::Sent {
             session: session.replica.id,
-            written: session.fsm.proposed().written() * u64::from(!held.holds_nothing()),
+            written: session.fsm.proposed().written() * u64::from(may_hold_routes),
             acked: session.transport.tcp.acked(),
         },
     })

@@ -8,6 +8,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use bgp::Key;
 use config::{Config, RouteKeys, route_key};
+use control::history::EXPIRED_ROUTE;
 use control::revisions::{Running, Terms, USUAL, printable_comment};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -145,7 +146,7 @@ impl Api {
         let expired = old.config.expired_routes(unix_time());
         let edits = BTreeMap::from_iter(expired.map(|key| (key.clone(), None)));
         let comment = format!(
-            "expired: route {}",
+            "{EXPIRED_ROUTE}{}",
             listed(edits.keys().map(Key::to_string), NAMED_ROUTES)
         );
         let config = old.config.clone();
