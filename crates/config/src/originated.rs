@@ -68,7 +68,7 @@ fn key(text: &str) -> Result<Key, Problem> {
 }
 
 impl RouteKeys {
-    fn check(&self, family: Family, service_addresses: &[IpAddr]) -> Result<OwnRoute, Problem> {
+    fn check(&self, family: Family, ours: &[IpAddr]) -> Result<OwnRoute, Problem> {
         let refuse = |problem: &str, remedy| Err((problem.to_owned(), remedy));
         let next_hop = match self.next_hop {
             None if family.is_flowspec() => Ipv4Addr::UNSPECIFIED.into(),
@@ -78,7 +78,7 @@ impl RouteKeys {
             Some(address)
                 if Family::of(address) == family
                     && bgp::is_host(address)
-                    && !service_addresses.contains(&address.to_canonical()) =>
+                    && !ours.contains(&address.to_canonical()) =>
             {
                 address
             }
@@ -148,15 +148,13 @@ impl RouteKeys {
 
 pub(crate) fn routes(
     written: &BTreeMap<At<String>, RouteKeys>,
-    service_addresses: &[IpAddr],
+    ours: &[IpAddr],
 ) -> Checked<BTreeMap<Key, OwnRoute>> {
     let mut routes = BTreeMap::new();
     for (name, keys) in written {
         let located = |(problem, remedy): Problem| name.mistake(problem, remedy);
         let key = key(name).map_err(located)?;
-        let route = keys
-            .check(key.family(), service_addresses)
-            .map_err(located)?;
+        let route = keys.check(key.family(), ours).map_err(located)?;
         let is_new = routes.insert(key, route).is_none();
         require(is_new, name, "this route is listed twice", "keep one entry")?;
         let problem = "the reflector originates 10,000 routes at most";
