@@ -22,6 +22,8 @@ pub const OWN_SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const MOST_ROUTES: usize = 10_000;
 /// So many of any kind fit a plain UPDATE.
 const MOST_COMMUNITIES: usize = 100;
+/// With those communities, such a rule still fits.
+const LONGEST_RULE_BYTES: usize = 2000;
 /// The type of the traffic-rate-bytes action (RFC 8955 section 7.1).
 const TRAFFIC_RATE: u64 = 0x8006 << 48;
 
@@ -48,11 +50,16 @@ fn key(text: &str) -> Result<Key, Problem> {
     let host = (text.parse().ok()).map(|address: IpAddr| bgp::Prefix::from(address).into());
     let key: Key = (host.or(text.parse().ok())).ok_or((format!("`{text}` is no route"), remedy))?;
     let family = key.family();
-    if text
-        .parse::<ipnet::IpNet>()
-        .is_ok_and(|it| it != it.trunc())
-    {
-        Err((format!("`{text}` has bits set beyond its length"), remedy))
+    // A mistyped length would discard the traffic of a whole network.
+    let is_too_short = |part: &&str| {
+        part.parse::<ipnet::IpNet>()
+            .is_ok_and(|it| it != it.trunc())
+    };
+    if let Some(prefix) = text.split([',', '=', '@']).find(is_too_short) {
+        Err((format!("`{prefix}` has bits set beyond its length"), remedy))
+    } else if matches!(&key, Key::Opaque(rule) if rule.bytes().len() > LONGEST_RULE_BYTES) {
+        let problem = format!("a rule takes {LONGEST_RULE_BYTES} bytes at most");
+        Err((problem, "split it into several"))
     } else if Family::UNICAST.contains(&family) || family.is_flowspec() {
         Ok(key)
     } else {
