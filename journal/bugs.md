@@ -1067,6 +1067,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2402 | [with `igp.kernel_table`, a cold start ignored the saved costs](bugs/bug-2402-kernel-costs-are-not-restored.md) | mended |
 | 2403 | [with `igp.kernel_table`, one node's fault changed best paths](bugs/bug-2403-old-rise-is-a-witness.md) | mended |
 | 2404 | [a change to `routers` could give a named location the kernel's costs](bugs/bug-2404-kernel-costs-under-new-routers.md) | mended |
+| 2420 | [A receipt comes before a new cluster has decided its own routes](bugs/bug-2420-receipt-before-own-routes.md) | mended |
+| 2421 | [A receipt comes while a client keeps a stale blackhole](bugs/bug-2421-receipt-before-end-of-rib.md) | mended |
+| 2422 | [`route add` takes routes that are not sent as they are written](bugs/bug-2422-mistyped-rule-discards-a-network.md) | mended |
+| 2423 | [A flowspec rule without an action is shown as no change](bugs/bug-2423-rule-without-an-action-is-no-change.md) | mended |
+| 2424 | [After a hand-over and back, `history` lists withdrawals that no peer saw](bugs/bug-2424-history-after-a-hand-back.md) | mended |
+| 2425 | [`config rollback` undoes nothing once a route has expired](bugs/bug-2425-rollback-after-an-expiry-does-nothing.md) | mended |
 | 2500 | [many update groups make a long turn](bugs/bug-2500-many-groups-make-a-long-turn.md) | **open** |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).

@@ -537,8 +537,8 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | The RTR client's tests | Moved to `inputs/src/rtr/tests.rs`, with the same rows and more. | The tester of the hook: as strict |
 | `going_back_to_0_2_0_revives_old_facts.py`, `hand_over_from_0_2_0_ignores_the_second_path.py`, `going_back_misses_a_memberships_next_hop.py`, `downgrade_makes_a_disk_cry_forgery.py`, and the tests of a release that names no kinds of facts | Deleted with the code for hand-overs with 0.2.0, which `hand_over_refuses_0_2_0.py` now sees refused. The cases of bugs 991, 1127 and 1201 show the same of today's releases. `own_routes_follow_a_hand_over.py` now meets 4833e38c, in one direction and not two. Both passed by hand. | The tester of the hook: as strict |
 | `the_secrets_outlast_a_release_that_saves_only_the_fields_before_them` | It writes the copies itself, as only 4833e38c does now. Its assertion is the same. | The tester of the hook: as strict |
-| The simulator's seeds | **Their schedules have shifted,** as proposals are 9 bytes longer. `converge` also checks the route history, and requires a receipt for each change. The count of long seeds for each feature leaves out those that begin at later seeds, which have tests of their own. | DRAIN |
-| The simulator's checkers | A drained source's path may lose to any, and a drain may renumber path ids as a change of import may. The checker of gaps leaves a meshed client to that of hidden paths, whose path length includes `local_as`. Segments of a TCP-AO connection that the peer has forgotten are not "signed in vain". | DRAIN |
+| The simulator's seeds | **Their schedules have shifted,** as proposals are 9 bytes longer. `converge` also checks the route history, and requires a receipt for each change. The count of long seeds for each feature leaves out those that begin at later seeds, which have tests of their own. | The tester of receipts: sound, but a later feature could go untried unnoticed |
+| The simulator's checkers | A drained source's path may lose to any, and a drain may renumber path ids as a change of import may. The checker of gaps leaves a meshed client to that of hidden paths, whose path length includes `local_as`. Segments of a TCP-AO connection that the peer has forgotten are not "signed in vain". | That tester, for drains only: weaker just for drained sources, as it must be |
 | `migrate`'s tests of statements that are left out or bar the file | They lost `local-as` and client-to-client reflection, which are now translated and checked in `exact/local_as.rs`. `local-as 7 loops 2` still bars the file. | None |
 | `an_unknown_field_is_skipped_unless_it_is_required` | Its unknown feature was "tcp-ao", and is now "quic". | None |
 | `testing/guest/tcp_ao.py` (new) | It first allowed no wrong MAC at all, and failed once. It now excuses those on a redialled socket before any route is sent. | The tester of TCP-AO: sound. Three captures show our reset of the earlier call. |
@@ -547,5 +547,6 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | `link_tests.rs` | Two set-ups had assumed that a joiner ends memberships. The assertions are the same. | The tester of joiners: as strict, with `switch_tests.rs` |
 | `a_keys_paths_are_counted_as_they_come_and_go` | It requires a stored count only for the path ids in the tree. The first four lie in a hash table. | None |
 | The planted bugs `pass-before-it-is-held`, `pass-overtakes-keepalive`, `share-across-locations`, `share-whatever-was-held`, `trust-unsigned` and `no-open-after-takeover` | The same bugs on moved lines. The last has a second hunk, as the delayed OPEN would hide it. | None was run again in the simulator. The two of sharing fail `form_classes.rs`. |
+| `history_agrees_with_bird.py` | After a hand-over the history must have just the next change, and no longer the copy's announcement before it (bug 2424). | None |
 | `scenarios/carrier.toml` | Its time limit is 600 s, not 280, in which it could not end. | **Looser,** and an estimate |
 | Many others | Only new arguments, fields and set-up. | None |

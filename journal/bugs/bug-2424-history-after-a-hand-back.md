@@ -4,6 +4,6 @@
 
 **The cause.** A silent cluster drops its sessions and later copies the other's routes. The history records both as it does any decision.
 
-**Open.** The history should begin anew at the map in which a cluster begins to speak. `RouteHistory::skip_to` does that, but its answers would then say that the node has restarted.
+**The fix.** The history begins anew at the map in which a silent cluster begins to speak. So it no longer has the copy's announcements either, which no peer saw.
 
-**The test.** `history_after_a_hand_back.py` is expected to fail.
+**The test.** `history_after_a_hand_back.py`.

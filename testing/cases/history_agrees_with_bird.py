@@ -149,12 +149,12 @@ def check(net):
     began_ms = time.time() * 1000
     found += pair.hand_over()
     source.send(source.announcement([route(V4, PREFIXES[0])], med(1)))
-    until(lambda: (scene.history(PREFIXES[0])["changes"][-1]["best"] or {}).get("med") == 1, 10)
+    until(lambda: any((it["best"] or {}).get("med") == 1 for it in scene.history(PREFIXES[0])["changes"]), 10)
     print(scene.text("history", PREFIXES[0]))
     after = scene.history(PREFIXES[0])
     return found + failed(it_begins_with_the_new_cluster=after["coverage"]["begins"] == "cluster",
                           it_has_nothing_older=all(it["time_ms"] >= began_ms for it in after["changes"]),
-                          it_goes_on=[it["best"]["med"] for it in after["changes"][-2:]] == [0, 1])
+                          it_goes_on=[it["best"]["med"] for it in after["changes"]] == [1])
 
 
 needs("bird")

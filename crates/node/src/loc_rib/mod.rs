@@ -211,6 +211,7 @@ impl Applying {
             writer: map.tenure(writer.owner).map(|_| writer.epoch),
             has_caches: config.rpki.is_some(),
             budget_bytes: budget.total_bytes,
+            speaks: map.cluster_mode.speaks(),
         });
         let view = View {
             me: self.me,

@@ -101,6 +101,11 @@ impl LocRib {
         self.route_history.limit(bytes);
     }
 
+    /// Begins the route history anew, as the cluster takes over another's sessions.
+    pub fn clear_route_history(&mut self) {
+        self.route_history.clear();
+    }
+
     /// Takes over another node's route history of this generation. Returns false if that is of no use.
     pub fn adopt_route_history(&mut self, copy: RouteHistory) -> bool {
         self.is_ready() && self.route_history.adopt(copy)

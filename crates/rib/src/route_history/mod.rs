@@ -140,6 +140,16 @@ impl RouteHistory {
         };
     }
 
+    /// Forgets all, as if the cluster began now.
+    pub(crate) fn clear(&mut self) {
+        *self = RouteHistory {
+            room: self.room,
+            followed: self.followed,
+            last_ms: self.last_ms,
+            ..RouteHistory::default()
+        };
+    }
+
     /// Begins the batch at `index`. Returns whether its changes are wanted.
     pub(crate) fn begin_batch(&mut self, index: LogIndex, time_ms: Option<u64>) -> bool {
         // A copy can be ahead of the Loc-RIB.
