@@ -535,7 +535,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | test | change | second reader |
 | --- | --- | --- |
 | The RTR client's tests | Moved to `inputs/src/rtr/tests.rs`, with the same rows and more. | The tester of the hook: as strict |
-| `going_back_to_0_2_0_revives_old_facts.py`, `hand_over_from_0_2_0_ignores_the_second_path.py`, `going_back_misses_a_memberships_next_hop.py`, `downgrade_makes_a_disk_cry_forgery.py`, and the tests of a release that names no kinds of facts | Deleted with the code for hand-overs with 0.2.0, which `hand_over_refuses_0_2_0.py` now sees refused. The cases of bugs 991, 1127 and 1201 show the same of today's releases. `own_routes_follow_a_hand_over.py` now meets 4833e38c, in one direction and not two. Both passed by hand. | The tester of the hook: as strict |
+| `going_back_to_0_2_0_revives_old_facts.py`, `hand_over_from_0_2_0_ignores_the_second_path.py`, `going_back_misses_a_memberships_next_hop.py`, `downgrade_makes_a_disk_cry_forgery.py`, and the tests of a release that names no kinds of facts | Deleted with the code for hand-overs with 0.2.0, which `hand_over_refuses_0_2_0.py` now sees refused. The cases of bugs 991, 1127 and 1201 show the same of today's releases. `own_routes_follow_a_hand_over.py` now meets 4833e38c, in both directions. | The tester of the hook: as strict |
 | `the_secrets_outlast_a_release_that_saves_only_the_fields_before_them` | It writes the copies itself, as only 4833e38c does now. Its assertion is the same. | The tester of the hook: as strict |
 | The simulator's seeds | **Their schedules have shifted,** as proposals are 9 bytes longer. `converge` also checks the route history, and requires a receipt for each change. The count of long seeds for each feature leaves out those that begin at later seeds, which have tests of their own. | The tester of receipts: sound, but a later feature could go untried unnoticed |
 | The simulator's checkers | A drained source's path may lose to any, and a drain may renumber path ids as a change of import may. The checker of gaps leaves a meshed client to that of hidden paths, whose path length includes `local_as`. Segments of a TCP-AO connection that the peer has forgotten are not "signed in vain". | That tester, for drains only: weaker just for drained sources, as it must be |

@@ -51,10 +51,10 @@ def command_of(kind, name):
         return " ".join(["target/release/stratus-lab run", f"scenarios/{scenario}.toml", *options])
     if kind == "case":
         settings, script, arguments = re.fullmatch(r"((?:\w+=\S+ )*)(\w+)(.*)", name).groups()
-        path = f"testing/cases/{script}.py"
+        path = next(ROOT.glob(f"testing/cases/*/{script}.py")).relative_to(ROOT)
         if "a build with the feature `planted`" in (ROOT / path).read_text():
             settings += "STRATUS_BIN=$PWD/target/debug/stratus "
-        return f"PATH=$PWD/target/release:$PATH {settings}{path}{arguments}"
+        return f"PATH=$PWD/target/release:$PATH PYTHONPATH=$PWD/testing/cases/lib {settings}{path}{arguments}"
     return None
 
 

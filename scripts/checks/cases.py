@@ -37,8 +37,8 @@ class Case:
         return [Job(f"build of {commit[:8]}", f"scripts/build-pinned.sh {commit}") for commit in commits]
 
     def job(self, after: Sequence[str] = (), after_planted: Sequence[str] = ()) -> Job:
-        path = f"testing/cases/{self.script}.py"
-        settings = 'PATH="$PWD/target/release:$PATH" PYTHONDONTWRITEBYTECODE=1 '
+        path = f"testing/cases/{self.subject}/{self.script}.py"
+        settings = 'PATH="$PWD/target/release:$PATH" PYTHONPATH="$PWD/testing/cases/lib" PYTHONDONTWRITEBYTECODE=1 '
         after = [*after, *(build.name for build in self.pinned_builds())]
         if "a build with the feature `planted`" in (ROOT / path).read_text():
             settings += 'STRATUS_BIN="$PWD/target/debug/stratus" '

@@ -15,7 +15,7 @@ import time
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 IMAGE = ROOT / "target/image/root"
-sys.path.insert(0, str(ROOT / "testing/cases"))
+sys.path.insert(0, str(ROOT / "testing/cases/lib"))
 os.environ["STRATUS_BIN"] = str(IMAGE / "usr/bin/stratus")
 
 from common import wait_for

@@ -12,7 +12,7 @@ import sys
 import tempfile
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
-carrier = pathlib.Path(__file__).resolve().parents[2] / "scenarios" / "carrier.toml"
+carrier = pathlib.Path(__file__).resolve().parents[3] / "scenarios" / "carrier.toml"
 policies = 1 if os.environ.get("CONTROL") == "1" else 300
 flags = f"--nodes 3 --threads 2 --clients 300 --policies {policies} --prefixes 30000 --until cold-start"
 text = carrier.read_text().replace("rate = 200, seconds = 30", "rate = 200, seconds = 1")

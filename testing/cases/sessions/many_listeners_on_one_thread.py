@@ -9,7 +9,7 @@ import pathlib
 import subprocess
 import sys
 
-SCENARIO = pathlib.Path(__file__).resolve().parents[2] / "scenarios" / "many-listeners.toml"
+SCENARIO = pathlib.Path(__file__).resolve().parents[3] / "scenarios" / "many-listeners.toml"
 
 command = ["stratus-lab", "run", SCENARIO, "--threads", "1", "--clients", os.environ.get("CLIENTS", "19000")]
 run = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=900, check=False)

@@ -132,4 +132,4 @@ def check(lab):
     return found + [f"{it.address}: {it.ended}" for it in (source, pe, core, silent) if it.ended]
 
 
-run(check, (pathlib.Path(__file__).parents[2] / "examples/vpn-reflector.toml").read_text())
+run(check, (pathlib.Path(__file__).parents[3] / "examples/vpn-reflector.toml").read_text())

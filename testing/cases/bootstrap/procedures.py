@@ -6,7 +6,7 @@ import itertools
 
 from machines import *
 
-SAMPLES = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../crates/cluster/tests/disks")
+SAMPLES = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../../crates/cluster/tests/disks")
 # Seconds after the nodes start. They listen for two before they bootstrap.
 FIRST_MOMENTS = (0.3, 2.0, 2.1, 2.2, 2.4)
 

@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 MUST_S = 6
-SCENARIO = Path(__file__).resolve().parents[2] / "scenarios/kestrel.toml"
+SCENARIO = Path(__file__).resolve().parents[3] / "scenarios/kestrel.toml"
 
 if len(os.sched_getaffinity(0)) < 32:
     print("this needs 32 processors", file=sys.stderr)

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import tempfile
 
-ROOT = pathlib.Path(__file__).resolve().parents[2]
+ROOT = pathlib.Path(__file__).resolve().parents[3]
 head, load, join, *phases = (ROOT / "scenarios/starved.toml").read_text().split("[[phase]]")
 starved = [it for it in phases if '"starved-all"' in it]
 with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:

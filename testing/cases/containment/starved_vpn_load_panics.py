@@ -9,7 +9,7 @@ import pathlib
 import subprocess
 import sys
 
-SCENARIO = pathlib.Path(__file__).resolve().parents[2] / "scenarios" / "services-small.toml"
+SCENARIO = pathlib.Path(__file__).resolve().parents[3] / "scenarios" / "services-small.toml"
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
 os.environ["RUST_BACKTRACE"] = "1"

@@ -221,7 +221,7 @@ def files(lab):
         done = do(lab, 0, "config", "check", f"{lab.files}/zones.toml")
         found += [f"for the zones {zones}, `config check` says: {done.stderr}"] * (("zone" in done.stderr + done.stdout.replace("zones.toml", "")) != warns)
     metrics = lab.on(0, "curl", "-s", "127.0.0.1:7180/metrics").stdout
-    alerts = open(os.path.join(os.path.dirname(__file__), "../../packaging/monitoring/alerts.yml")).read()
+    alerts = open(os.path.join(os.path.dirname(__file__), "../../../packaging/monitoring/alerts.yml")).read()
     return found + [f"no metric {it}" for it in set(re.findall(r"stratus_\w+", alerts)) if it not in metrics]
 
 

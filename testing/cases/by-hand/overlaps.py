@@ -14,7 +14,7 @@ STILL = [range(BLOCKS + 16 * n, BLOCKS + 16 * n + 16) for n in range(4)]
 KEYS += [keys_of(block) for blocks in STILL for block in blocks]
 KEEPER = {key: n for n, blocks in enumerate(STILL) for block in blocks for key in KEYS[block]}
 SURE = [key for key in [*ANCHORED, *KEEPER] if KEEPER.get(key, 3) == 3 and key[0] != V6]
-OPEN = re.findall(r"(?m)^(\d+) +open ", open(os.path.join(os.path.dirname(__file__), "list.txt")).read())
+OPEN = re.findall(r"(?m)^(\d+) +open ", open(os.path.join(os.path.dirname(__file__), "../list.txt")).read())
 LIMIT = 200 * BLOCKS
 setting = random.Random(SEED)
 THREADS, DELAY = setting.choice(["1", "2", "1,3,2"]), setting.choice([0, 0, 2, 8])

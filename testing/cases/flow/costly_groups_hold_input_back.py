@@ -12,7 +12,7 @@ import subprocess
 import sys
 import tempfile
 
-text = (pathlib.Path(__file__).resolve().parents[2] / "scenarios" / "carrier.toml").read_text()
+text = (pathlib.Path(__file__).resolve().parents[3] / "scenarios" / "carrier.toml").read_text()
 text = text.replace("rate = 100_000, seconds = 15", "rate = 100_000, seconds = 7")
 if os.environ.get("CONTROL") == "1":
     text = re.sub(r"(locations|policies) = 50", r"\1 = 1", text)

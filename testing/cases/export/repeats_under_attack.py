@@ -7,7 +7,7 @@ import pathlib
 import subprocess
 import sys
 
-AUDIT = pathlib.Path(__file__).resolve().parent.parent / "audit" / "run"
+AUDIT = pathlib.Path(__file__).resolve().parents[2] / "audit" / "run"
 
 for _ in range(3):
     run = subprocess.run([AUDIT, "all-at-once: growth"], stdout=subprocess.PIPE, text=True, timeout=600)

@@ -10,7 +10,7 @@ import pathlib
 import subprocess
 import sys
 
-AUDIT = pathlib.Path(__file__).resolve().parent.parent / "audit" / "run"
+AUDIT = pathlib.Path(__file__).resolve().parents[2] / "audit" / "run"
 PART, ONLY = os.environ.get("PART", "all-at-once"), os.environ.get("ONLY", "")
 
 if cores := os.environ.get("CORES"):
