@@ -14,7 +14,7 @@ Excerpts also replaced the pages of plain listings, so there is one way to read 
 
 | question | options | chosen |
 | --- | --- | --- |
-| Where does a preview run? | On all nodes, each with a share of the shards, as in `experiments/day-two-and-speed.patch`: 3.7 s for 4 million paths on four nodes. Or on the node that is asked: 3.3 s for 3.3 million paths, with three nodes on four cores. | The node that is asked. To share the work, every node must compile a file that may never come into force, within its memory budget, and a share must be dealt again when its node dies. The price is that more nodes do not make it faster, so `diff` stops after 15 s and says what share it has tried. `apply` [goes on](bugs/bug-1892-change-after-a-partial-preview.md). |
+| Where does a preview run? | On all nodes, each with a share of the shards, as in `experiments/day-two-and-speed.patch`: 3.7 s for 4 million paths on four nodes. Or on the node that is asked: 3.3 s for 3.3 million paths, with three nodes on four cores. | The node that is asked. To share the work, every node must compile a file that may never come into force, within its memory budget, and a share must be dealt again when its node dies. The price is that more nodes do not make it faster, so `diff` stops after 15 s and says what share it has tried. `apply` [goes on](bugs/previews/bug-1892-change-after-a-partial-preview.md). |
 | Where do its paths come from? | The shards, or the sessions. | The sessions. Shards hold only what the old import accepted, as that left it. |
 | How are 1,200 peers weighed? | Each by itself, or by *audience*. | Peers whose rules are equal under both configurations are weighed once, and corrected only for their own routes. Those that the change cannot affect are not weighed. |
 | How is a small table read? | One round trip for each of 256 shards, or several shards at once. | Several, by the number of routes and of sources. |

@@ -28,7 +28,7 @@ The window is 64 KiB, and 4 MB/s times the round trip (`node/copying.rs`).
 ## Figures
 
 Five nodes, 1,200 clients and 80,000 updates a second on 32 cores, in one run with the leader killed: the phase's p99 was 36 ms, and the slowest change during the renewal 83. All copies were back 1.5 s after it began.
-The two windows were not timed apart, and [bug 677](bugs/bug-677-busiest-source-waits-for-its-timer.md) was mended in the same build.
+The two windows were not timed apart, and [bug 677](bugs/flow/bug-677-busiest-source-waits-for-its-timer.md) was mended in the same build.
 
 **Between sites it is not enough.** With a site of 16 nodes lost, the slowest changes rose from 0.4 s to 1.2 s when the renewal began, and stayed there until the burst ended.
 The cause was not traced. Sessions [then left](streams-beside-copies.md) their shared stream while their slot had a joiner, and after a site's loss every slot gets one.

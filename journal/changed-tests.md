@@ -27,7 +27,7 @@ The third is right on its face, since a connection does stand still until its lo
 
 ## Two that now name a cause
 
-c3c65a5, for [bug 160](bugs/bug-160-cut-off-with-unparsed-input.md). The decider's tests had given it the same news and wanted different answers.
+c3c65a5, for [bug 160](bugs/sessions/bug-160-cut-off-with-unparsed-input.md). The decider's tests had given it the same news and wanted different answers.
 
 | test | as strict? |
 | --- | --- |
@@ -91,7 +91,7 @@ by the wall, for its limit of 3. It is stricter in that the kernel can no longer
 
 ## `one_long_path_is_held_…` has other terms
 
-Its 200 terms ended in `|^$`, which the index now tries once for all ([bug 47](bugs/bug-47-long-import-policy.md)). So the path rightly took one step, and the test no longer reached the slices that it guards.
+Its 200 terms ended in `|^$`, which the index now tries once for all ([bug 47](bugs/containment/bug-47-long-import-policy.md)). So the path rightly took one step, and the test no longer reached the slices that it guards.
 Since e1cbdaa each term ends in a way of its own. The path, the budget, the limit and the expected verdict are the same.
 
 **A second reader** found it **as strict.** The old terms take six steps if no rest is shared, and the new ones take six. Without slices the test fails.
@@ -150,7 +150,7 @@ With every restart doubled, the old checker failed three runs of three, and the 
 
 ## A verdict that lands just after the repair
 
-`it_seldom_does_and_nothing_else_goes_wrong` counts the runs in which [bug 135](bugs/bug-135-queue-taken-for-distance.md) takes a node out, and allows 12 of 96. It stopped counting when the cards widened, so a verdict
+`it_seldom_does_and_nothing_else_goes_wrong` counts the runs in which [bug 135](bugs/flow/bug-135-queue-taken-for-distance.md) takes a node out, and allows 12 of 96. It stopped counting when the cards widened, so a verdict
 on round trips from before that, which landed a moment later, failed it as another fault. With exact views that happened in one run, beside seven that were counted. It now counts for `AFTERMATH` (1.5 s) longer, which every other story grants
 after a repair. Such a run counts against the limit, and is not excused. The limit, the timings and the load are as they were.
 
@@ -201,14 +201,14 @@ The five rows that were expected to fail for bugs 221, 222, 348, 424 and 443 now
 - `nodes_that_are_short_of_memory_can_be_given_another` required that four to eight nodes, 96% full, accept another. That closes feeds. They must now refuse it unless forced, and accept it at 42%. Three must still accept it.
 
 `so_it_is_among_three_nodes_while_several_peers_pretend` is unchanged, but passes by luck. With bug 434's fix it lost a session in one of its 36 runs, until the new bootstrap shifted all timings.
-Over 60 timings, 2 of 360 runs lost one with that fix's messages, and 1 without. That is what [bug 196](bugs/bug-196-all-nodes-accused-at-once.md) left open, and any change of timing may bring it back.
+Over 60 timings, 2 of 360 runs lost one with that fix's messages, and 1 without. That is what [bug 196](bugs/ingress/bug-196-all-nodes-accused-at-once.md) left open, and any change of timing may bring it back.
 
 ## The paged Loc-RIB
 
 - The tests of tombstones, of the history's blocks and of a shard's overflow went with those. `loc_rib/tests` has the same questions for undo logs, and its search replaces `interleaved.rs`.
 - `an_entry_stays_old_for_a_location_whose_best_path_stays` tested a date that entries no longer have.
 - `select/tests/model.rs` told a needless decision by an entry's index, and now counts the changes. A test of the barrier compares with `>=`, as a proof is now a change itself, and checks the fallbacks too.
-- `lull_closes_a_crawler.py` and `reviews_pass_the_budget.py` waited for a closing pass. They now wait until their clients are behind. The second then fails: [bug 483](bugs/bug-483-slow-readers-share-no-chunks.md).
+- `lull_closes_a_crawler.py` and `reviews_pass_the_budget.py` waited for a closing pass. They now wait until their clients are behind. The second then fails: [bug 483](bugs/export/bug-483-slow-readers-share-no-chunks.md).
 
 ## Rust tests that the cluster's id changed
 
@@ -269,7 +269,7 @@ A second reader, who wrote none of these changes, compared them with 3a013fcf. T
 
 | test | change | verdict |
 | --- | --- | --- |
-| pacing: floods at a slow stage | One flood at 100 bytes a millisecond, or four at 400, may queue 350 ms, where it was 90. | **Less strict,** by design. Bystanders wait longer behind costly floods; see also [bug 620](bugs/bug-620-many-costly-floods.md). |
+| pacing: floods at a slow stage | One flood at 100 bytes a millisecond, or four at 400, may queue 350 ms, where it was 90. | **Less strict,** by design. Bystanders wait longer behind costly floods; see also [bug 620](bugs/flow/bug-620-many-costly-floods.md). |
 | pacing: a long trip with no queue | It asks for 90% of the least rate, where it asked for 80% of the stage's: 6 to 19 times less. | **Less strict.** Only a timed load with all clients up now shows that such a flood gets the cluster's whole speed. |
 | pacing: far sites | Trips of 400 and 700 ms became 340 and 640. The old two need only the least rate, a sixth of what they did. | **Less strict.** |
 | `nor_does_it_among_three_nodes` (194) | None of 10 runs could take over 3 s. Now 6 of 100 may, and none 5 s. | **Less strict** for each run, with ten times the runs. That 4% were late before too was not checked. |
@@ -334,7 +334,7 @@ A tester of the shards found the cause and proposed this change, and somebody el
 
 ## Markers at a PE that has hung up
 
-For [bug 1183](bugs/bug-1183-memberships-case-fails-by-itself.md), `memberships_at_random.py` no longer judges an End-of-RIB or EoRR once its PE has ended (6e632aef). A second reader, who did not write that, read it and did not run it.
+For [bug 1183](bugs/upgrade/bug-1183-memberships-case-fails-by-itself.md), `memberships_at_random.py` no longer judges an End-of-RIB or EoRR once its PE has ended (6e632aef). A second reader, who did not write that, read it and did not run it.
 
 **The old test was wrong, and the new one is as strict.** `judge` already dropped the routes of an ended PE, so such a marker was held against a table that lacked what came before it.
 Only the rest of one last read is let off. A marker ahead of a NOTIFICATION or a close by Stratus is still judged, as messages are taken in order, and `compare` still fails on every session that the test did not end itself.

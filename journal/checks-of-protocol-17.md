@@ -8,7 +8,7 @@ All 845 `mended` rows ran at c5727c33, ten at a time on 20 cores, at a load aver
 
 | rows | result |
 | --- | --- |
-| 1220 | A real bug, [1412](bugs/bug-1412-own-changes-keep-a-burst-waiting.md). |
+| 1220 | A real bug, [1412](bugs/flow/bug-1412-own-changes-keep-a-burst-waiting.md). |
 | 45, 97, 117, 120, 315, 344, 436, 483, 611, 619, 620, 624, 715 (two), 729, 743, 901, 915 (two), and 714 `manual` | Passed again. Most had hit a limit of time. 611 and 619 race with a first start's votes. |
 | 285 `router_loses_its_address`, 504, 699 | Passed again. No cause was found. 285 had ended all sessions, 504 had sent needless UPDATEs, and 699 had taken nodes out. |
 | 99, 210 with `TERMS=2500`, 212 | Failed again: a time-out, late acknowledgements, and a worker that counted as stuck. They need a quiet machine. |

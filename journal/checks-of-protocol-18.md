@@ -19,10 +19,10 @@ Every fix that added a state to the core had passed its own case, and a tester b
 | --- | --- | --- |
 | All 973 `mended` cases, three to each four cores | 260a25da | 27 failed, mostly the longest, which had all run at once. |
 | Those 27, on four cores each | 4b9042f1 | 26 passed. The case of bug 1024 was [out of date](changed-tests.md#with-protocol-18). |
-| `make audit` in one piece | 260a25da | Only `all-at-once` failed, for [bug 542](bugs/bug-542-late-after-crowded-routes.md). |
+| `make audit` in one piece | 260a25da | Only `all-at-once` failed, for [bug 542](bugs/sessions/bug-542-late-after-crowded-routes.md). |
 | All its parts, in five labs on 16 cores | 4b9042f1 | The same. `paths` failed too, for a race in its own set-up, and passed once that was mended. |
 | Seeds from 640000000 on | 260a25da | 1,750 passed. |
-| Seeds from 641000000 on | 4b9042f1 | 999 of 1,000 passed. The other is [bug 1710](bugs/bug-1710-former-owner-repeats-old-acks.md). There were no cores for 10,000. |
+| Seeds from 641000000 on | 4b9042f1 | 999 of 1,000 passed. The other is [bug 1710](bugs/health/bug-1710-former-owner-repeats-old-acks.md). There were no cores for 10,000. |
 | An independent referee's partitions of 16 nodes, at the reference load | 4b9042f1 | Passed. |
 | `kestrel` and `kestrel-kill` | 4b9042f1 | [Passed three times each](cost-of-protocol-18.md). |
 | A tester's record of 96 faults and 1.4 million routes, against the promises | before the fixes of 1561, 1562 and 1589 | Passed. |

@@ -101,7 +101,7 @@ a joint record, no joint record, and no `standalone` line. The other forms in th
 A door's holder announces it four times a second. A node that hears an unknown MAC do so during its 2 s of listening could wait, which would catch
 restored images and whole bench machines. Three machines in the lab heard those announcements; probes from members' MACs got no answer. But it does nothing
 under `routed`, or while the true cluster is down, and any host can forge it, so it would need an override.
-It was later [tried, and undone](bugs/bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches).
+It was later [tried, and undone](bugs/bootstrap/bug-348-new-authority-lets-a-rival-form.md#images-that-no-member-reaches).
 
 ## A second reader and tester
 

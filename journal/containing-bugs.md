@@ -31,7 +31,7 @@ The jump skips destructors, for which Rust promises nothing. We keep to what the
   overflow inside the allocator, which goes deepest, so the wrapper also stops a stage that has under 64 KiB of stack left.
 - **No jump leaves a panic.** We had not thought of that. In the first test the panic hook took so long over a backtrace that it was interrupted, and each later panic aborted.
 
-What the stage had allocated is lost, [within a limit](bugs/bug-117-loop-that-allocates.md). A bug that calls `exit`,
+What the stage had allocated is lost, [within a limit](bugs/memory/bug-117-loop-that-allocates.md). A bug that calls `exit`,
 or that makes the kernel kill the process within 100 ms, is not contained.
 
 ## Telling a hang from a slow machine
@@ -43,7 +43,7 @@ unit takes microseconds, and 400 ms where a table may grow. For 5 s after a hang
 meets the hang again.
 
 That was not enough for a machine that swaps. A thread answers between any two page faults, and each takes processor time, so reading 96 MB
-from a disk in one unit was called a hang. Time in which the thread [had a page read in](bugs/bug-52-paging-taken-for-a-loop.md) now counts for nothing. A host that pages its guest cannot be seen
+from a disk in one unit was called a hang. Time in which the thread [had a page read in](bugs/containment/bug-52-paging-taken-for-a-loop.md) now counts for nothing. A host that pages its guest cannot be seen
 in that way. So import, best path and export blame nothing until the same input has been interrupted twice.
 
 We first counted sleep at a quarter where a stage might wait for the log's lock. A planted sleep then held a worker for 1.2 s, and its node was

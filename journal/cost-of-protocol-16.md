@@ -9,4 +9,4 @@
 | announce | 5.65/78, 4.19/57, 4.08/57 | 4.82/78, 4.55/72, 4.57/75 |
 
 So a flap's return takes about 30% more processor time and 10% longer, and its withdrawal 10% more processor time. Joins, bursts and memory did not change, and every run kept the promises.
-No commit was timed alone. The likely causes are the remembered homes of [bug 903](bugs/bug-903-returned-prefix-is-missing.md) and the pacing of [bug 149](bugs/bug-149-flood-outruns-export.md). A node's death and VPN routes were not timed.
+No commit was timed alone. The likely causes are the remembered homes of [bug 903](bugs/export/bug-903-returned-prefix-is-missing.md) and the pacing of [bug 149](bugs/flow/bug-149-flood-outruns-export.md). A node's death and VPN routes were not timed.

@@ -37,7 +37,7 @@ These costs also showed in two earlier comparisons of the same kind, with `21ecc
 - **A node takes about 35 MiB more.**
 
 On this machine the newer commit misses [the target](../docs/performance.md) of 6 s for `load`, which the older meets by its median. Both miss that of 120 ms for the fault p99.
-That is [bug 149](bugs/bug-149-missed-targets.md). On another machine `load` took about 7 s at both commits.
+That is [bug 149](bugs/flow/bug-149-missed-targets.md). On another machine `load` took about 7 s at both commits.
 
 ### Again at `bee826f`
 
@@ -82,7 +82,7 @@ We kept only the figures of `kestrel-kill`.
 
 `load`, `join` and memory cost what they did. The p99 of a burst with a death is a third higher than at `e0e26f4`, where at `1111831` it was an eighth; the newer commit's own figures are much as they were then.
 
-Later changes were not measured in this way. The files of bugs [200](bugs/bug-200-rack-without-one-ip-version.md), [205](bugs/bug-205-work-passes-seven-eighths.md) and [207](bugs/bug-207-restart-on-fallen-cards.md) have their costs.
+Later changes were not measured in this way. The files of bugs [200](bugs/ingress/bug-200-rack-without-one-ip-version.md), [205](bugs/memory/bug-205-work-passes-seven-eighths.md) and [207](bugs/flow/bug-207-restart-on-fallen-cards.md) have their costs.
 The largest is that of 207: while a flood fills a link between nodes, a returning node can take twice as long to read its shards.
 
 ## Formats and the protocol
@@ -176,7 +176,7 @@ What an operator or a peer notices besides:
 ## From `2cdeaccb` on: the API, forecasts, the detector, memory and policy
 
 The referee's two phases of mass reconnects ran on 16 nodes and 24 cores of an idle machine, in turns, three times each. The phases before them were left out.
-`2cdeaccb` had taken 38.5 and 48.5 s in one run of the whole workload ([bug 344](bugs/bug-344-reconnects-take-a-pass-each.md)). `kestrel` and `kestrel-kill` were not timed again.
+`2cdeaccb` had taken 38.5 and 48.5 s in one run of the whole workload ([bug 344](bugs/export/bug-344-reconnects-take-a-pass-each.md)). `kestrel` and `kestrel-kill` were not timed again.
 
 | median (range), s | `c5913ee` | `44c006bf` |
 | --- | --- | --- |

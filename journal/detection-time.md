@@ -49,7 +49,7 @@ And the interval stretches to four times the recent scheduling delay, up to 800 
 Throttled means a tenth of the time, in turns with gaps of up to 270 ms: suddenly in the first column, and gradually in the second. With all
 nodes throttled at once, none of the three took a node out in 1,000 runs. One node that alone stops for that long is taken out, since it looks dead and holds
 the others up, and stays out until it runs steadily. A real death on starved machines is found up to 800 ms late,
-which [counts in real time](bugs/bug-136-dead-among-starved.md), or three times their longest pause if that is more.
+which [counts in real time](bugs/health/bug-136-dead-among-starved.md), or three times their longest pause if that is more.
 
 ## No resting pace
 

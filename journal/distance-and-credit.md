@@ -44,7 +44,7 @@ In one room, a queue of 200 ms made a flap a fifth faster and its bystanders' p9
   while a trip with any work took 200 to 350, so credit sank to 16 KiB. One measurement cannot describe a trip that jitters.
 - **A refund of all attribute bytes.** UPDATEs of 4 KiB then filled a narrow link, and two stories of the simulator had ACKs late (I12).
 - **A floor of 16,000 routes.** On 16 nodes in one room the withdrawal of 900,000 took 20 s, against 13 with a floor of 8,000. Trips of 150 to 200 ms are near the point where clients drop out of shared passes.
-- **A distance that rose once longer round trips had lasted 2 s.** Overload does that too, and then multiplied all credit by up to 16: [bug 620](bugs/bug-620-many-costly-floods.md).
+- **A distance that rose once longer round trips had lasted 2 s.** Overload does that too, and then multiplied all credit by up to 16: [bug 620](bugs/flow/bug-620-many-costly-floods.md).
 - **A least rate of 80,000.** On a noisy host the cluster could do little more, so a withdrawal's bystanders had a p99 of 311 ms.
 - **A least rate 3.4 times as high between sites** gained nothing in one run on that host.
 - **A queue of 65 ms** gained 6 to 10% in loads and flaps, and made every trip a quarter longer.

@@ -3,7 +3,7 @@
 ## A flood by one who can read sequence numbers
 
 A peer flooded 1 and 300 sessions of its own with the right numbers, while blind forgeries made twenty bystanders count as flooded (`flood_with_known_numbers`). At up to 250,000 packets a second no bystander lost its session.
-A test of a door did show that they could be stopped, which is [bug 120](bugs/bug-120-flood-with-known-numbers.md).
+A test of a door did show that they could be stopped, which is [bug 120](bugs/ingress/bug-120-flood-with-known-numbers.md).
 
 ## Advertisements of what a client already held
 
@@ -16,7 +16,7 @@ With no MED there were none. A build that wrote down each decision and each pass
 a pass that had left something out. The node whose whole log we read never had one decision twice in a row. So no promise is broken: one reflector would have sent both changes, and P1 forbids only UPDATEs where no route changes.
 
 Decisions came back as often at 5a9fe9b, some 500 times in that phase. What rose is how many of those a client gets merged, as passes span more of the log: 184 entries at the median against 38, in one run of each.
-At this size the step comes with 151a0cf, a part of [bug 86](bugs/bug-86-blind-acks.md)'s fix that changes how output is paced. We did not trace how it lengthens passes, nor repeat this at Kestrel's size.
+At this size the step comes with 151a0cf, a part of [bug 86](bugs/flow/bug-86-blind-acks.md)'s fix that changes how output is paced. We did not trace how it lengthens passes, nor repeat this at Kestrel's size.
 
 | in that phase | runs | repeats | all advertisements, in millions |
 | --- | --- | --- | --- |
@@ -27,13 +27,13 @@ So clients are sent a tenth less in all, and the phase took 2.8 to 3.3 s where i
 
 ## Only one door of a node is probed
 
-We lost one peer's flow at a node's second door, which no probe visits, with six doors on three nodes. Its session had that door [tried elsewhere](bugs/bug-33-door-deaf-to-peers.md) and went on, even with a hold time of 3 s
+We lost one peer's flow at a node's second door, which no probe visits, with six doors on three nodes. Its session had that door [tried elsewhere](bugs/ingress/bug-33-door-deaf-to-peers.md) and went on, even with a hold time of 3 s
 (`a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s`). A port cannot tell its doors apart, as all their packets are for the service address, and every door is announced four times a second.
 
 ## A hold time of 3 s
 
 The slow remedies are those for large packets that are lost between nodes, and the trial of a door. `testing/cases/short_hold.py` tries them under `link` with a hold time of 3 s, on three and on seven nodes.
-No session ended, and the longest silence was 2.5 s. Of 100 partial seeds with that hold time, one under `link` lost a session, which was [bug 127](bugs/bug-127-fault-as-a-door-moves.md). Under `routed`, peers need 9 s.
+No session ended, and the longest silence was 2.5 s. Of 100 partial seeds with that hold time, one under `link` lost a session, which was [bug 127](bugs/ingress/bug-127-fault-as-a-door-moves.md). Under `routed`, peers need 9 s.
 
 ## What bugs 50 and 51 left
 
@@ -51,7 +51,7 @@ sessions, the configuration or a constant, and the page now has those that a pee
 
 A variant of the model of export, which we did not keep, drew for each seed some of these: closing passes over few shards, deferred withdrawals, shared encoders, VPN routes, little room for plans or history, sweeps, quarantines,
 offers that are turned down, and takeovers from the last cursor that was journalled. It checked that no route goes back, that no last path goes early, and the tables at the end, but not repeats.
-Of 4,300 seeds only those with a quarantine failed, which became bugs [139](bugs/bug-139-filter-during-a-quarantine.md) and [140](bugs/bug-140-deferred-across-a-release.md). With those mended, 3,100 more passed.
+Of 4,300 seeds only those with a quarantine failed, which became bugs [139](bugs/containment/bug-139-filter-during-a-quarantine.md) and [140](bugs/containment/bug-140-deferred-across-a-release.md). With those mended, 3,100 more passed.
 It had no changes of import rules, so a quarantine during such a change has only been read.
 ## The way in, from a peer's bytes to the shards
 
@@ -77,14 +77,14 @@ A second reader looked for a confirmed change that is lost, and for a second clu
 - A submission that has timed out, or whose entry a snapshot skipped, can take effect later. Its answer says so.
 - The age of a trial is taken only from hellos with the same stamp and version, so a drain or a snapshot does not set it back.
 
-Two more were tried later, and became bugs [161](bugs/bug-161-drain-of-a-node-that-is-down.md) and [162](bugs/bug-162-version-used-again.md).
+Two more were tried later, and became bugs [161](bugs/maintenance/bug-161-drain-of-a-node-that-is-down.md) and [162](bugs/changes/bug-162-version-used-again.md).
 
 What is shown of peers and routes while they move did give bugs 152 to 155.
-It had no changes of import rules, and released every quarantine in the end. A second reader added such changes and lasting quarantines, and found [bug 158](bugs/bug-158-displaced-in-mid-pass.md) where nothing is released.
+It had no changes of import rules, and released every quarantine in the end. A second reader added such changes and lasting quarantines, and found [bug 158](bugs/export/bug-158-displaced-in-mid-pass.md) where nothing is released.
 
 ## Between threads, and between nodes
 
-A second reader followed the hand-overs inside a node, the channels across a new connection, a node's return and a new generation, and found [bug 165](bugs/bug-165-request-of-an-earlier-generation.md). The rest was only read.
+A second reader followed the hand-overs inside a node, the channels across a new connection, a node's return and a new generation, and found [bug 165](bugs/health/bug-165-request-of-an-earlier-generation.md). The rest was only read.
 
 - Deciding may see a Loc-RIB that was emptied under a later view than its own. Whatever it makes of that is a proposal of a tenure or a generation that has ended.
 - A connection that is replaced, also by an older one, makes both ends send again. The log's lane may drop a message without a break, but its senders repeat.
@@ -93,7 +93,7 @@ A second reader followed the hand-overs inside a node, the channels across a new
 
 One was left untried, for want of a way to bring it about. A joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
 One was left untried, for want of a way to bring it about. A route's path ids are replaced under guard, so a false alarm that fell between freeing the old and storing the new would leave them dangling.
-Another, about a joiner that is dropped and named again within one snapshot of the log, became [bug 190](bugs/bug-190-joiner-misses-being-dropped.md).
+Another, about a joiner that is dropped and named again within one snapshot of the log, became [bug 190](bugs/health/bug-190-joiner-misses-being-dropped.md).
 
 ## The links, and the program's other threads
 
@@ -101,7 +101,7 @@ Doubts about the start and the API gave bugs 184 to 186. The rest was only read,
 the framing of a connection, the order of a save's writes and syncs, a save that fails or is stuck, signals before and during a stop, the mailboxes, the log's queue, and the watchdog's main loop. Of three doubts, the first and the last were not tried.
 
 - The kernel's limit on a silent connection probably also ends one whose reader has taken nothing for 5 s. Such a reader is out of service by then, and both ends send again.
-- A saved file that could not be read for a passing reason counted as an empty disk, and was then replaced. That is [bug 197](bugs/bug-197-unread-disk-overwritten.md).
+- A saved file that could not be read for a passing reason counted as an empty disk, and was then replaced. That is [bug 197](bugs/bootstrap/bug-197-unread-disk-overwritten.md).
 - A summary asks the nodes at slightly different moments, so a session that moves just then may be counted twice.
 
 ## TCP and the frames
@@ -109,7 +109,7 @@ the framing of a connection, the order of a save's writes and syncs, a save that
 Reading these for lost or altered bytes gave bugs 166 to 168. Only read, with nothing found: overlapping and reordered segments, SACKs, numbers that wrap, a FIN with data or beyond the window, the bytes of probes,
 what a successor is given, the offloads of lone and detoured frames, fragments, IP options and TCP-MD5. Of three doubts, the last has not been tried.
 
-- A peer that calls again from the same port while its reset is put off, as the slot moves, is [bug 177](bugs/bug-177-reset-lost-in-a-move.md).
+- A peer that calls again from the same port while its reset is put off, as the slot moves, is [bug 177](bugs/sessions/bug-177-reset-lost-in-a-move.md).
 - A stray SYN replaces the peer's initial number in a handshake that has not ended. At seven distances from the real one, that call established no session, and the next was answered
   (`a_stray_syn_in_a_handshake_establishes_no_session_at_the_wrong_offset`). It costs that call, which may wait for the peer's own timer.
 - Without timestamps, a segment that is delayed while its peer sends another 4 GiB looks new. Our own queues keep one for seconds at most.
@@ -137,7 +137,7 @@ All of this ran at ee09c2a, on a busy machine. `chaos` and `soak` had four cores
 | `starved`, `switch-reboot`, `partition-sixteen`, `apart` on one machine, `try-package.sh`, `try-systemd.sh` | Passed. |
 | `far-clients` | Passed. On four cores the far peer's table took 3.2 s to come in, as [before](far-peers.md), where the target is 2.5 s. |
 | `try-upgrade.sh` | Passed, but only between two builds of the same commit, as no earlier release links with this one. |
-| `reimport` | Failed: [bug 99](bugs/bug-99-marks-beyond-their-budget.md). |
+| `reimport` | Failed: [bug 99](bugs/export/bug-99-marks-beyond-their-budget.md). |
 
 **The delays of 4.5 s in `chaos`** did not come again, so they are still unexplained. The latest route took 1.47 s. All four delays of over 0.9 s followed the cut of a node's link to the peers,
 and none of over 0.25 s came more than 3 s after a fault or a repair.
@@ -150,7 +150,7 @@ With 45 s of churn, five rolls passed, and the longest pause was 0.56 s. That is
 
 ## Shards and the Loc-RIB
 
-Reading these for lost routes and wrong answers gave bugs [150](bugs/bug-150-change-outlasts-its-path.md) and [151](bugs/bug-151-session-ends-in-its-replay.md). Two random tests were written for it, and not kept.
+Reading these for lost routes and wrong answers gave bugs [150](bugs/changes/bug-150-change-outlasts-its-path.md) and [151](bugs/sessions/bug-151-session-ends-in-its-replay.md). Two random tests were written for it, and not kept.
 
 - The model of the decision got more actions: a review with no room to decide, new locations and numbers of paths while shards keep the old ones, barrier reports, and evictions. Three variants passed 30,000 cases each.
 - Walks of some 20,000 steps had three peers change one prefix through delayed feeds, while its shard was read again and barriers ran. They were checked against what had been acknowledged: no gap, also behind a hidden backup,
@@ -163,14 +163,14 @@ and another peer's came just before the close, a withdrawal might overtake that 
 
 ## Changes of update group in quick succession
 
-Reading the session's side of export gave [bug 169](bugs/bug-169-skipped-export-rules.md). Two random tests were written for it, and not kept.
+Reading the session's side of export gave [bug 169](bugs/export/bug-169-skipped-export-rules.md). Two random tests were written for it, and not kept.
 
 - In the model of export, five peers changed policy, location and number of paths some 240 times a run, half of the time back to what they first had, with refreshes, takeovers and copied tables in between. Of some 1,800 seeds one failed.
   A peer that had never been sent a route moved to a node that was behind, and its cursor claimed to have come further than its first pass. The model lacks the floor that keeps a real owner from serving then.
 - Changes of export alone were mixed with overlapping changes of import, refreshes, copied tables and lost rules, for a peer that takes one path. No route leaked or was lost in 1,741 seeds, and all tables ended right.
 
 Only read, with nothing found: wants and offers around a refresh, cursors that move unrecorded, the floor for a peer that reconnects, and locations or numbers of paths during a change of import.
-A second reader tried the doubt that was left, about sessions that we close at once with input unparsed. It is [bug 160](bugs/bug-160-cut-off-with-unparsed-input.md).
+A second reader tried the doubt that was left, about sessions that we close at once with input unparsed. It is [bug 160](bugs/sessions/bug-160-cut-off-with-unparsed-input.md).
 
 ## Every way in which a session ends
 
@@ -178,27 +178,27 @@ Each was read for acknowledged input that it could drop. A collision, a restart 
 The others are sorted by cause in bug 160, which also settles the doubt about a slot that moves twice in one question.
 ## Whom a node closes for memory
 
-A second reader went through `node/src/memory`, and found bugs [181](bugs/bug-181-room-lost-in-a-dip.md), [182](bugs/bug-182-work-excused-again.md) and [183](bugs/bug-183-slow-reader-paid-for-others.md).
+A second reader went through `node/src/memory`, and found bugs [181](bugs/flow/bug-181-room-lost-in-a-dip.md), [182](bugs/health/bug-182-work-excused-again.md) and [183](bugs/memory/bug-183-slow-reader-paid-for-others.md).
 Only read, with nothing found: the order of groups, entries and addresses, oversized paths in joint decisions, a budget that changes, accounts that close and open again, the repeating of an eviction, ranges,
 and which laggards are given up. No rule for the budget names anybody while half of the share is free.
 
 Output for peers that keep up has no payer. Beyond export's share, only a session with next to nothing to send gets one more chunk. We tried it at 1a380d6 on three nodes of 256 MiB,
 with 400 clients that each had an export policy of their own and read 250 KB/s. With 6,000 and 18,000 routes of 850 bytes, `show cluster` put routes at up to 111% and 134% of their share, as a node's own chunks count there and in export's.
 No session ended, and no node passed 213 MiB. With 480 clients and 36,000 routes the feed was closed for its growth, and no node passed 223 MiB.
-A table that fits without the clients was closed too, which is [bug 198](bugs/bug-198-output-closed-a-feed.md).
-Tests of what a census takes for work gave [bug 199](bugs/bug-199-flood-during-a-copy.md), and a further hole in bug 182. The last mends of bugs 181 and 183 were read again, and nothing was found but bug 198.
+A table that fits without the clients was closed too, which is [bug 198](bugs/memory/bug-198-output-closed-a-feed.md).
+Tests of what a census takes for work gave [bug 199](bugs/memory/bug-199-flood-during-a-copy.md), and a further hole in bug 182. The last mends of bugs 181 and 183 were read again, and nothing was found but bug 198.
 
 ## Steering and BFD
 
-Reading these gave bugs [179](bugs/bug-179-gateways-in-another-order.md) and [180](bugs/bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;
+Reading these gave bugs [179](bugs/ingress/bug-179-gateways-in-another-order.md) and [180](bugs/sessions/bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;
 the uplink's timers and its changes of configuration; the carrier's marks across lost messages and restarts; the policers; keys, replays and dismissals of probes; and the trials of doors.
 
-Two more doubts ended a session in the simulator. A rack that had lost IPv6 could not be accused over IPv4, which is [bug 200](bugs/bug-200-rack-without-one-ip-version.md).
-A fault that begins just as two other racks come back is part of [bug 131](bugs/bug-131-lone-peer-after-a-futile-trial.md#a-third-rack).
+Two more doubts ended a session in the simulator. A rack that had lost IPv6 could not be accused over IPv4, which is [bug 200](bugs/ingress/bug-200-rack-without-one-ip-version.md).
+A fault that begins just as two other racks come back is part of [bug 131](bugs/ingress/bug-131-lone-peer-after-a-futile-trial.md#a-third-rack).
 
 ## The fixes of bugs 139 to 171 together
 
-Three doubts became bugs [187](bugs/bug-187-freed-block-after-a-false-alarm.md) to [189](bugs/bug-189-pass-outlives-its-rules.md).
+Three doubts became bugs [187](bugs/containment/bug-187-freed-block-after-a-false-alarm.md) to [189](bugs/export/bug-189-pass-outlives-its-rules.md).
 
 - `rib/src/export/tests/together.rs` runs real shards, a Loc-RIB and export under changes of import and export, quarantines and releases, ended sessions, stalls, refreshes, closing passes, sweeps and copied tables,
   with and without path ids. It checks the rules of each announcement and the tables at the end, and gaps in routes that all rules send, but not repeats, and only export hears of its quarantines. With bug 189 mended, 4,000 seeds passed.
@@ -208,18 +208,18 @@ Three doubts became bugs [187](bugs/bug-187-freed-block-after-a-false-alarm.md) 
 
 Only read, with nothing found: changes that are held back across a false alarm and a first review, the wait of a slot without a session's routes against its barrier, and a filter by community during a quarantine.
 
-The repeats that `overlaps` found for clients that stall in their first table need no fault. They are [bug 195](bugs/bug-195-given-up-pass-is-sent-again.md).
+The repeats that `overlaps` found for clients that stall in their first table need no fault. They are [bug 195](bugs/export/bug-195-given-up-pass-is-sent-again.md).
 
 ## Errors that pass, in the program around the core
 
-Five became bugs [201](bugs/bug-201-failed-call-not-made-again.md) and [202](bugs/bug-202-success-after-a-failed-write.md), and a sixth became [204](bugs/bug-204-no-thread-for-a-change.md).
+Five became bugs [201](bugs/sessions/bug-201-failed-call-not-made-again.md) and [202](bugs/changes/bug-202-success-after-a-failed-write.md), and a sixth became [204](bugs/changes/bug-204-no-thread-for-a-change.md).
 
 - A limit of the control group that cannot be read at the start counts as none, and the log now says so. The heap thread now tries again after a failed read. Neither was tried on real processes.
-  READY is sent to systemd once. That `config diff` noted the version before it printed is [bug 390](bugs/bug-390-unprinted-diff-counts-as-seen.md).
+  READY is sent to systemd once. That `config diff` noted the version before it printed is [bug 390](bugs/previews/bug-390-unprinted-diff-counts-as-seen.md).
 - Only read, with nothing found: a failed `accept` on any listener, a link that cannot be registered, errors on packet sockets and uplinks, each step of a save, and a `FILE.version` that cannot be read or written, which counts as a missing or older one.
 ## A fast link whose way grows
 
-In the model of [bug 135](bugs/bug-135-queue-taken-for-distance.md), a full link of 1 Gbit/s whose round trip grew from 0 to 100 ms stayed at 15 Mbit/s. Its echoes each covered a burst, so its flight probably never got small enough to tell the new distance.
+In the model of [bug 135](bugs/flow/bug-135-queue-taken-for-distance.md), a full link of 1 Gbit/s whose round trip grew from 0 to 100 ms stayed at 15 Mbit/s. Its echoes each covered a burst, so its flight probably never got small enough to tell the new distance.
 That may come only from the model's turns of 1 ms. It was not tried in the simulator or with real processes.
 
 ## Around the fixes of bugs 210 to 337
@@ -262,10 +262,10 @@ No route was lost, none stepped back, and no session ended. That was on three an
 Leads about the commands became bugs 382 and 386 to 391. These did not show on real processes:
 
 - A rollback of a `node add`, on four nodes at 76% of their share, was refused for memory, also with `--force`.
-- `undrain` is judged only for memory, since [bug 419](bugs/bug-419-zones-set-while-a-node-is-away.md). Before that we undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
+- `undrain` is judged only for memory, since [bug 419](bugs/maintenance/bug-419-zones-set-while-a-node-is-away.md). Before that we undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
   A node with a smaller budget than the others was not tried, nor `node add`, of whose node nothing is known beforehand.
 
-Two more showed, and are mended: bugs [421](bugs/bug-421-follower-misses-a-silent-node.md) and [422](bugs/bug-422-lone-survivor-claims-most-disks.md). Two others showed, and break no promise:
+Two more showed, and are mended: bugs [421](bugs/answers/bug-421-follower-misses-a-silent-node.md) and [422](bugs/bootstrap/bug-422-lone-survivor-claims-most-disks.md). Two others showed, and break no promise:
 
 - With both `STRATUS_API` and `STRATUS_SOCKET` set, a command is refused if the port cannot be reached, as the two cannot be compared (402). `--socket` alone works, and the error now says so.
 - `peer disable --no-wait` is refused by a node of `c5913ee`, which names the option and changes nothing. Without it the command works, and so does `cluster stop`. Later nodes take it.
@@ -276,8 +276,8 @@ A rollback is not refused for a node that would lack a gateway. We rolled six no
 
 | suspicion | what came of it |
 | --- | --- |
-| Over 1 MiB of deferred lines puts a marker off for good. | [Bug 405](bugs/bug-405-hidden-flood-keeps-end-of-rib-away.md). |
-| Markers do not wait for a prefix that the quarantine withholds. | True in `end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one`, and mended. It holds on real processes (`marker_waits_for_the_quarantine`). A marker still does not wait once it is hastened, or for over 512 KiB of such lines, which is [bug 437](bugs/bug-437-marker-precedes-many-quarantined.md). |
+| Over 1 MiB of deferred lines puts a marker off for good. | [Bug 405](bugs/restart/bug-405-hidden-flood-keeps-end-of-rib-away.md). |
+| Markers do not wait for a prefix that the quarantine withholds. | True in `end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one`, and mended. It holds on real processes (`marker_waits_for_the_quarantine`). A marker still does not wait once it is hastened, or for over 512 KiB of such lines, which is [bug 437](bugs/containment/bug-437-marker-precedes-many-quarantined.md). |
 | A decider that rejoins takes old sessions for new ones. Provisional decisions with ADD-PATH or locations. | The search of changes now has all three, and found nothing. By reading, a session that is taken for new only has its shards read again. |
 | `node add` in the middle of a change. | Twice on real processes, while import and export of 600,000 routes were swapped together. Three clients saw no leak and no withdrawal, and ended right. |
 | `settle.rs` announces only one new path id before it withdraws the old ones. | It does, and the next pass sends the others. The peer is never without a path, which is what I8 asks, and `export/tests/slow.rs` judges that. Left as it is. |
@@ -324,14 +324,14 @@ Ten further runs of eleven failed for repeats alone: seven with two changes a se
 
 At `8aa0b049` all 217 older cases that were run passed. Near the end of these fixes an independent tester ran `history.py` on 54 fresh seeds, with 514 faults and 792 changes, and other checkers over 40 times, on three and five nodes.
 No session or route was lost for a fault that the promises cover, and none stepped back. Four runs failed. One killed two nodes of three, and two had repeats for slow ADD-PATH clients (195).
-In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same, and that led to [bug 425](bugs/bug-425-first-table-of-old-import.md). Kestrel's size, floods, zones and real routers were not in that check.
+In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same, and that led to [bug 425](bugs/export/bug-425-first-table-of-old-import.md). Kestrel's size, floods, zones and real routers were not in that check.
 
 Nobody but their authors has aimed at the fixes of 325, 394, 396 and 416, the end of nominations (280), or the markers' wait for the quarantine.
 
 New leads, which were only read or seen once:
 
-- A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It is not bounded while the changes let hidden routes through ([bug 373](bugs/bug-373-end-of-rib-follows-old-rules.md)).
-- A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bugs/bug-424-removed-node-joins-a-spare.md).
+- A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It is not bounded while the changes let hidden routes through ([bug 373](bugs/restart/bug-373-end-of-rib-follows-old-rules.md)).
+- A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bugs/bootstrap/bug-424-removed-node-joins-a-spare.md).
 - A spare whose bench had removed a node, and which knows only one member, stays `joining`, and the cluster is not `settled` until it is wiped or stopped. It refuses the state for its secret, as a member must that hears a removed node.
 - 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
 - A peer that sends backup paths and withdraws them can then fill 83% of the share, where it was 79% (410).
@@ -340,8 +340,8 @@ These were then tried on real processes:
 
 | lead | what came of it |
 | --- | --- |
-| `peer clear` of a source has the next winner closed (399) | It showed as [bug 423](bugs/bug-423-clear-lets-heavy-paths-win.md). |
-| Racks on trial count as sound for a drain (256) | It showed as [bug 434](bugs/bug-434-drain-to-racks-on-trial.md), which is open. |
+| `peer clear` of a source has the next winner closed (399) | It showed as [bug 423](bugs/deciding/bug-423-clear-lets-heavy-paths-win.md). |
+| Racks on trial count as sound for a drain (256) | It showed as [bug 434](bugs/maintenance/bug-434-drain-to-racks-on-trial.md), which is open. |
 | Slow readers keep a drain refused (393) | 260 did, in four tries over 36 s. The refusal was right: `--force` went through, and 29 were closed. |
 | Three zones of two are refused needlessly (385) | They were not applied on nodes that were 43% full. `8aa0b049` applied them, peaked at 48% and closed nobody. The forecast takes a node to hold all its old and new copies at once, which is a bound. It stays, as releases that link must refuse alike. |
 

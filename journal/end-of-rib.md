@@ -18,7 +18,7 @@ slower than the churn never has one. Routers that choose no path before End-of-R
 | **That, in one pass which is in the order of the prefixes.** | Chosen. Each prefix has one position, on every node and whatever it holds. |
 
 This *closing* pass covers all that changed since the last one began, and so all that was ever left out. It announces each entry as it is
-when its turn comes. At first it left withdrawals to the next pass, which was wrong: the marker makes them ([bug 236](bugs/bug-236-marker-overtakes-barrier.md)). Every chunk
+when its turn comes. At first it left withdrawals to the next pass, which was wrong: the marker makes them ([bug 236](bugs/deciding/bug-236-marker-overtakes-barrier.md)). Every chunk
 of the pass is at least as new as its end, and the next pass ends no earlier than the newest entry that was sent, so nothing steps back.
 
 It packs worse, since a chunk holds a few shards and not a few sets of attributes. So it is not the rule. A client has 5 s
@@ -30,7 +30,7 @@ in and one more.
 The next pass covers all that changed after the closing pass's end, and so would send again what that had sent early. A peer
 would not mind, but P1 promises no duplicates, and our own judges count them. The cursor cannot hold a moment for each chunk. So the session
 keeps eight bytes for each such route, and its next pass is encoded for it alone and leaves them out. The slow client pays for that. The list
-[moves with the session](bugs/bug-87-repeats-after-a-takeover.md). Beyond 1.3 million such routes on a node, some are repeated, as in any pass that the history does not reach.
+[moves with the session](bugs/export/bug-87-repeats-after-a-takeover.md). Beyond 1.3 million such routes on a node, some are repeated, as in any pass that the history does not reach.
 
 ## What was seen
 

@@ -1,10 +1,10 @@
 # Export debt, and the first load
 
-**The problem.** A flood may be acknowledged only as far as clients can have it within 30 s (P3, [bug 149](bugs/bug-149-flood-outruns-export.md)). Two rules saw to that, and both wasted much.
+**The problem.** A flood may be acknowledged only as far as clients can have it within 30 s (P3, [bug 149](bugs/flow/bug-149-flood-outruns-export.md)). Two rules saw to that, and both wasted much.
 
 - The shards postponed 8 s of the rate that pacing tokens had shown in the flood's best second, and 65,536 routes before that. The rest was decided as it came: unproven, in no order, and often several times.
   A study found that to be 8 to 21% of a flap. Lifting the limit saved 14 to 19% of a load's processor time.
-- While prompt clients had a backlog, a flood got 2,000 routes a second, whatever export managed ([bug 1780](bugs/bug-1780-many-talkers-never-converge.md)). First tables did not count at all.
+- While prompt clients had a backlog, a flood got 2,000 routes a second, whatever export managed ([bug 1780](bugs/export/bug-1780-many-talkers-never-converge.md)). First tables did not count at all.
 
 A cold start also decided each prefix several times, and sent each result to 2,500 clients. `carrier` sent 372 GB without finishing.
 
@@ -77,8 +77,8 @@ The target is 25 s. In the last run the first sample sufficed, so **the sample o
 
 **The best rate is optimistic.** In that run the nodes showed 101,000 to 280,000 routes a second, and export then managed about 55,000, beside a trickle of changes.
 Prompt clients were right 31 s after the tables had been acknowledged. The trickle lasted until 7 s before, so P3 held, but only by luck.
-So the limit was 12 s, until [bug 2200](bugs/bug-2200-one-unlucky-sample-paces-a-cold-start.md). Those are 24 at the rate that export kept up. That run's slowest node would now have been paced. The runs below also had 24 s.
-What the first credit alone lets in is not bounded by any rate: see [bug 2160](bugs/bug-2160-first-credit-outruns-export.md).
+So the limit was 12 s, until [bug 2200](bugs/flow/bug-2200-one-unlucky-sample-paces-a-cold-start.md). Those are 24 at the rate that export kept up. That run's slowest node would now have been paced. The runs below also had 24 s.
+What the first credit alone lets in is not bounded by any rate: see [bug 2160](bugs/flow/bug-2160-first-credit-outruns-export.md).
 
 We also ran `flood_outruns_export.py` once each with 54 costly clients, on busy cores. One feed of 600,000 routes left its overrun within seconds, was acknowledged after 38 s, and the rest took 4.4 s.
 With 14 feeds of the same 200,000 routes, a node's best rate tripled around the sample, the overrun was allowed, and those times were 19 and 13 s.

@@ -47,7 +47,7 @@ With those slices, without LTO, and one run each on a host that took 1 to 4 core
 | | result |
 | --- | --- |
 | all five phases, with 100,000 prefixes and no trickle | **Passed** in 191 s, with 2.3 billion advertisements checked. The p99 was 1.7 s in `burst`, 5.4 s in `death`, 4.4 s in `return` and 2.2 s in `slower-readers`. |
-| its burst with `--policies 300` | The tables ended right, but the p99 was **21 s**, and a healthy node was taken out. The cause of that was not found, and the old program was not run. [Bug 2500](bugs/bug-2500-many-groups-make-a-long-turn.md) may be it. |
+| its burst with `--policies 300` | The tables ended right, but the p99 was **21 s**, and a healthy node was taken out. The cause of that was not found, and the old program was not run. [Bug 2500](bugs/export/bug-2500-many-groups-make-a-long-turn.md) may be it. |
 | the burst without those slices, and with them | 11.8 s with 7 cores stolen, and 5.1 s with 3. That pair shows nothing. |
 
 ### The cold start at full size
@@ -56,7 +56,7 @@ No run was judged, so `prompt_clients_s` is not known, and the scenario's limit 
 
 | | input taken | export began | |
 | --- | --- | --- | --- |
-| 2ac45ee2, no LTO, calm | half after 250 s | | [bug 2200](bugs/bug-2200-one-unlucky-sample-paces-a-cold-start.md) |
+| 2ac45ee2, no LTO, calm | half after 250 s | | [bug 2200](bugs/flow/bug-2200-one-unlucky-sample-paces-a-cold-start.md) |
 | no LTO, the limit lifted | by 13 s | 17 s | The traced node's prompt clients were done after about 32 s. |
 | with that bug's fix, LTO, calm: two runs | by 9 s | by 12 s | 35 GB had been sent after 22.5 s, and 41 after 24.3. |
 | with the fix, no LTO, 2 to 4 cores stolen | **129 MB left after 70 s** | | Input was let in only after 15 s, too late for the hold, and then paced again. |

@@ -39,7 +39,7 @@ so a link now counts against its other end for as long as a node is out for it. 
 
 **Load is not a fault.** With Kestrel's sixteen nodes held to three cores, three were once taken out for lag, one after the other, and each time the rest got more to do.
 So while two workers are behind at once, one that still advances stays. Sick nodes go one at a time,
-[unless their links are proven faulty](bugs/bug-31-sick-zone.md), and not at all if they are most.
+[unless their links are proven faulty](bugs/health/bug-31-sick-zone.md), and not at all if they are most.
 
 **A node returns once it is measured healthy.** With damping alone, a node that lost its large packets came back and was taken out three times in 12 s, since its
 small packets passed. Its links are now probed at full size while it is out. The count of its failures is in the log, so a change of leader does not reset it.

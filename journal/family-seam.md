@@ -3,7 +3,7 @@
 ## The problem
 
 [A type for each family](tables.md) gave us three families in three rounds. Each cost a field in every container and in serialised state, an arm in five macros,
-and about 0.5 MB of code. A set of families held 15, and operators need 17. A payload was one label, so a stack was misread ([bug 461](bugs/bug-461-label-stacks.md)).
+and about 0.5 MB of code. A set of families held 15, and operators need 17. A payload was one label, so a stack was misread ([bug 461](bugs/families/bug-461-label-stacks.md)).
 
 ## The choices
 
@@ -64,6 +64,6 @@ The dispatch macros went from five to three, and no longer name families. Their 
 
 - `1:1:2001:db8::/32` is both a VPN route and an IPv6 prefix. The prefix wins, and such a route is shown with `vpnv6:` in front.
 - Our checks of nested attributes were right only for unicast. They would have withdrawn every SR policy, whose tunnel has no endpoint, and EVPN's ingress replication over IPv6. A family can now have its own rule for one attribute.
-- GoBGP 3.10 keeps a VPLS route that we withdraw ([bug 524](bugs/bug-524-vpls-withdrawal-lacks-its-block.md)).
+- GoBGP 3.10 keeps a VPLS route that we withdraw ([bug 524](bugs/families/bug-524-vpls-withdrawal-lacks-its-block.md)).
 - With 36 PEs, VPNv4, VPNv6 and EVPN, a black-box checker found every byte right, also with a node killed in each step. Without a death no client saw a gap while MACs moved.
   With one, clients saw 34 gaps among 13,376 changes. One shard for both halves of a move is therefore not enough. [The cause](outside-check.md#families-answers-and-the-interface) is the review of a shard after its takeover.

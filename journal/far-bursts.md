@@ -109,7 +109,7 @@ With 12 nodes and 750 clients, a routing thread is about 90% busy, and trips tak
 
 1. **A peer's credit decays** from 230 KB to under 100 KB within 6 s, and input that waits for its commit takes 30 to 50 KB of that. ba652dd5 lets the least rate of churn grow with the distance, as the first credit does.
    A table keeps the old least rate, and the longest queue of 250 ms still binds both.
-2. **A parked route waited for all 150 barriers:** [bug 851](bugs/bug-851-parked-route-waits-for-seconds.md).
+2. **A parked route waited for all 150 barriers:** [bug 851](bugs/flow/bug-851-parked-route-waits-for-seconds.md).
 3. **A busy standby looks like a narrow link.** Its late acknowledgements cut the journal's credit. Passes then back up, which ends shared streams, and every client costs journal records again.
    0ed6372b lets a far link queue for two round trips, still within 25 to 50 ms. At 20 ms that is 40 ms in place of 25.
 
@@ -132,7 +132,7 @@ That machine ran nothing else, but its vCPUs waited 77 s for the host, and no ru
 
 ### The load
 
-In two of three loads at full size on 8 to 10 cores, the log stood still for over a second: [bug 850](bugs/bug-850-far-log-stalls.md).
+In two of three loads at full size on 8 to 10 cores, the log stood still for over a second: [bug 850](bugs/flow/bug-850-far-log-stalls.md).
 
 | seed | before: load, s; longest commit, ms | with the fix |
 | --- | --- | --- |

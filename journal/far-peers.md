@@ -56,4 +56,4 @@ that sends in bulk, so that peer keeps its wide window.
 
 A peer that acknowledges what has not reached it hides our link's queue. On virtual time one such peer took the whole link from
 three others. Once it acknowledges a byte that was never sent, its ACKs no longer speak for the link, and it gets an even share.
-One that never guesses too far [is not found out](bugs/bug-86-blind-acks.md). That would take a segment withheld on purpose.
+One that never guesses too far [is not found out](bugs/flow/bug-86-blind-acks.md). That would take a segment withheld on purpose.

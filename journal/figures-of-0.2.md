@@ -9,7 +9,7 @@ One unrecorded run warmed it. Seeds were new, and every run is in [results.jsonl
 
 1. At fb308426: `kestrel` and `kestrel-kill` in turns with 0.1 and the first version, on three seeds, and first runs of the long scenarios.
 2. At fb308426: the other first runs, `limit`, FRR and BIRD, and further runs on five nodes and with TCP-MD5.
-3. At 9b32250d, which adds [more barriers between sites](far-bursts.md#at-full-size) and a [smaller share for stalled clients](bugs/bug-742-stalled-clients-take-more-memory.md): three sites, and further runs of the others.
+3. At 9b32250d, which adds [more barriers between sites](far-bursts.md#at-full-size) and a [smaller share for stalled clients](bugs/memory/bug-742-stalled-clients-take-more-memory.md): three sites, and further runs of the others.
 
 The short scenarios had been run before, at d8792863. Where the latest commit has fewer than three runs, the page also shows the earlier ones.
 So a row's spread includes that between machines, and between commits. `kestrel` itself was not run again at 9b32250d.
@@ -124,4 +124,4 @@ Losses are bold. The older program waited longer for the host in every turn, whi
 The gain in tables and flaps is outside the range of the runs at fb308426 too.
 
 `kestrel-kill`, the signed load and the upgrade then ran at 7e6f84ba, on seeds 72001 to 72003, with no other program in turns. The upgrade now starts from 9fa34cec, and its runs had 39 to 163 s of steal time.
-A node's death took 51 to 59 ms, against 41 to 46 at fb308426. [The pings before a suspension](bugs/bug-741-suspension-in-a-chain-of-cuts.md) may have cost that, although they add nothing in the simulator.
+A node's death took 51 to 59 ms, against 41 to 46 at fb308426. [The pings before a suspension](bugs/health/bug-741-suspension-in-a-chain-of-cuts.md) may have cost that, although they add nothing in the simulator.

@@ -13,7 +13,7 @@ The runs below are single ones on 32 borrowed vCPUs, with the phases `connect`, 
 | d59bd05d | 16.2 | 5.4 | 2,043 | 51 |
 | 2ac45ee2 | 18.2 | 7.3 | 2,236 | 118 |
 
-No peer left the chain. **A seventh of them never finished their first table** ([bug 2240](bugs/bug-2240-first-tables-lose-to-a-load.md)), as decider lanes had tripled the batches between two steps of export.
+No peer left the chain. **A seventh of them never finished their first table** ([bug 2240](bugs/export/bug-2240-first-tables-lose-to-a-load.md)), as decider lanes had tripled the batches between two steps of export.
 We had suspected milestones, the export debt, and the sorting of a step that may be cut. None of those shows in the trace. The counters of sent routes take about 5% of the session threads.
 
 The burst's p99 was 156 ms in that run of d59bd05d, on a busier host, and 75 ms at 2ac45ee2. Earlier commits had 41 to 155 ms, so the baseline's 43 is no evidence of a change.

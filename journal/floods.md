@@ -32,7 +32,7 @@ Dropping strangers is not enough. A peer's address is easily forged, a range has
 5. **An owner stops vouching for a flooded connection.** Only it can see that the segments move nothing forward. It then
    tells the doors the first byte of each stream's position. The kernel gives the segments that fit one of them a queue, and a door
    polices those that fit both apart from the rest. One blind forgery in 7,000 does, so the real peer does not compete with the flood.
-   Likewise half of our first sequence number is a keyed hash, by which a door knows the last ACK of a handshake, and [the kernel too](bugs/bug-70-flood-from-own-range.md).
+   Likewise half of our first sequence number is a keyed hash, by which a door knows the last ACK of a handshake, and [the kernel too](bugs/memory/bug-70-flood-from-own-range.md).
 6. **The four loudest addresses get queues of their own.** Otherwise a flood in one name, beyond what a core can read, keeps other peers from connecting too.
 
 ## Measured

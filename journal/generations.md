@@ -22,7 +22,7 @@ cluster.
 
 An unreachable voter is no evidence of a restart. But if eight of sixteen lose power and seven
 return, fifteen nodes would wait for the last for ever. So a majority that has had no leader for
-30 s, and has seen a restart, starts afresh all the same, [once no session can be left](bugs/bug-29-heal-starts-afresh.md).
+30 s, and has seen a restart, starts afresh all the same, [once no session can be left](bugs/health/bug-29-heal-starts-afresh.md).
 
 ## A cluster of one stays one
 
@@ -57,7 +57,7 @@ Each generation saves a record at its birth, even if the configuration still com
 
 Version numbers cannot order the disks. A version 5 that reached one disk and a later, confirmed
 version 5 would tie. Records are ordered by an era, one more than any that the founders knew, and
-then by the edits within it. An era counts only once [a majority has saved it](bugs/bug-01-lost-configuration.md).
+then by the edits within it. An era counts only once [a majority has saved it](bugs/changes/bug-01-lost-configuration.md).
 
 ## The model checks
 

@@ -24,7 +24,7 @@ no input at all.
 
 A beginning starts an *era*, named by its position in the peer's input; positions count on across
 connections. A route's era follows from the position of its UPDATE, so it is stale or not whenever and
-wherever that is parsed ([bug 144](bugs/bug-144-dead-route-purged-early.md)). An end marker or a timer raises the family's *floor*, and routes below the
+wherever that is parsed ([bug 144](bugs/deciding/bug-144-dead-route-purged-early.md)). An end marker or a timer raises the family's *floor*, and routes below the
 floor are dead. Beginnings, floors and the seconds left are one small value, which only the owner
 changes and which goes through the journal.
 
@@ -42,7 +42,7 @@ A session whose connection is lost stays in its slot as an *elder*, and the shar
 The peer's next session is not established until the elder's input is parsed and confirmed, which
 takes one checkpoint. Then one batch establishes it and gives it the elder's routes and its name at
 the shards. A standby that has not finished the elder's input by then parses the rest in one go, so the
-new session also [waits for a standby that is far behind](bugs/bug-85-unsliced-inheritance.md).
+new session also [waits for a standby that is far behind](bugs/deciding/bug-85-unsliced-inheritance.md).
 
 ## How it is checked
 

@@ -38,7 +38,7 @@ If every table has too many prefixes, only the log says so.
 
 - **BIRD 2.0.12 leaves the old kernel route behind when `krt_metric` changes,** so a cost never rose. The metric is part of the route's key. Hence `krt_rtt`, which a replacement does change.
 - **BIRD also installs the node's own subnets,** so a node without adjacencies still had routes. Only routes with a next hop count now.
-- **Measuring each node from its lowest metric** made [any old rise a witness](bugs/bug-2403-old-rise-is-a-witness.md). A metric that has stood for 30 s beside a right cost is now the measure.
+- **Measuring each node from its lowest metric** made [any old rise a witness](bugs/igp/bug-2403-old-rise-is-a-witness.md). A metric that has stood for 30 s beside a right cost is now the measure.
 - FRR installs every route with the metric 20, and can give no costs.
 
 With a dead interval of 4 s, a client followed a PE's loss after 4.1 s under IS-IS and 4.6 to 5.0 s under OSPF.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A step was encoded until it was full, thrown away, and encoded again up to a cut, which a sample of its rows gave. In a trace of [bug 542](bugs/bug-542-late-after-crowded-routes.md), export threw away 57 to 73% of what it encoded.
+A step was encoded until it was full, thrown away, and encoded again up to a cut, which a sample of its rows gave. In a trace of [bug 542](bugs/sessions/bug-542-late-after-crowded-routes.md), export threw away 57 to 73% of what it encoded.
 The rows of a page are in no order, and a range must end at a position, so what had fitted was of no use.
 
 ## The options

@@ -40,7 +40,7 @@ Four outside scripts model 0.1.0, and 0.2 differs on purpose. Each failing seed 
 | `changes`, 91011 | 478 | Passes. |
 
 **A wrong guess.** The first correction of `changes` chose each further path among the unused next hops only, and 48 routes still differed.
-[The rule](bugs/bug-478-copies-crowd-out-backup.md) is to rank all paths, and then move the first of each next hop ahead. With MED the two differ.
+[The rule](bugs/bootstrap/bug-478-copies-crowd-out-backup.md) is to rank all paths, and then move the first of each next hop ahead. With MED the two differ.
 
 ## Still open
 
@@ -99,7 +99,7 @@ The distance counts only once a node has rejoined behind the delay. So the new c
 
 - **A restore believes an outdated file.** Two nodes were moved as the manual says, which gives the new file only to them. A restore on the third then replaced the backup's right addresses by the old ones.
   The command said so, the cluster formed and reported both addresses, and `config apply` cured it. The manual now says to check the file first.
-- **`doctor` fails on a silent cluster that has machines of its own.** It finds that the speaking cluster answers for the service address, and advises taking the address off it. That check is older than these changes. It was [bug 802](bugs/bug-802-doctor-on-a-silent-cluster.md), and has been mended since.
+- **`doctor` fails on a silent cluster that has machines of its own.** It finds that the speaking cluster answers for the service address, and advises taking the address off it. That check is older than these changes. It was [bug 802](bugs/upgrade/bug-802-doctor-on-a-silent-cluster.md), and has been mended since.
 - The first runs of 95010 and 95011 could not connect a signed client, as our script had left its password out of the configuration. They passed with it.
 
 **The reading.** Nothing assumes 16 fallbacks: they are a linked list, also in a hand-over, and the counts of one byte stay below 255 or saturate. A pull still takes at least one step of its backlog, after the small changes.
@@ -155,10 +155,10 @@ prefix terms on VPN, EVPN or flowspec routes; searches between sites. The judge 
 These ran on 7e6f84ba, or on its code before the protocol's number was raised.
 
 - **Bug 881.** The simulator's seed 97001135 fails. Two seconds after a full partition heals, ingress fails over on two of three nodes, as peers were not heard. Removing the third is then refused for longer than the 30 s that the simulator allows.
-  No session or route is lost. The likely cause is the minute of distrust from [bug 434](bugs/bug-434-drain-to-racks-on-trial.md). The seed has since stopped showing it, without a fix, so the bug has no expected failure.
+  No session or route is lost. The likely cause is the minute of distrust from [bug 434](bugs/maintenance/bug-434-drain-to-racks-on-trial.md). The seed has since stopped showing it, without a fix, so the bug has no expected failure.
 - **The other 9,999 seeds** from 97000000 passed, and so did `history` 97001 to 97012.
 - **The audit passed 54 of 55 parts,** beside the simulator at a load average of up to 70. Its last parts ran side by side in labs of their own.
-  `all-at-once` failed in the attack of [bug 542](bugs/bug-542-late-after-crowded-routes.md), and was not run again. No session or route was lost.
+  `all-at-once` failed in the attack of [bug 542](bugs/sessions/bug-542-late-after-crowded-routes.md), and was not run again. No session or route was lost.
 - **The cases** of cluster identity, of the false answers, of bugs 461 to 481, and of bugs 210, 524 and 740 to 743: 72 passed and none failed. Five more are of the open bugs 286, 309 and 439.
 
 **Not run on it:** the other cases but for those of `make test`, the referee, the services checker, and separate machines.

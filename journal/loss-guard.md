@@ -15,7 +15,7 @@ The audit and the cases strike while a change is under way, some of them without
 
 ## Two answers that were reversed
 
-`--force` no longer overrides the guard ([bug 1020](bugs/bug-1020-force-for-a-fresh-file-skips-the-loss-guard.md)), and the loss of all routes is large however few they are ([bug 1019](bugs/bug-1019-default-only-client-passes-the-loss-guard.md)). Each had let one typo take all of a client's routes.
+`--force` no longer overrides the guard ([bug 1020](bugs/previews/bug-1020-force-for-a-fresh-file-skips-the-loss-guard.md)), and the loss of all routes is large however few they are ([bug 1019](bugs/previews/bug-1019-default-only-client-passes-the-loss-guard.md)). Each had let one typo take all of a client's routes.
 
 Seven other bugs had one of two causes. The preview had its own short list of what a change does to a session, or it ran without an input that the new configuration needs.
 One function now gives each session's fate: it stays, returns with a dialect that is negotiated anew, or leaves. And a missing input makes the effect unknown, which is refused.

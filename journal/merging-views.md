@@ -3,7 +3,7 @@
 ## The problem
 
 A backlog is the difference between a peer's view and the present, so only peers with the same view share it. [Following](exact-export.md) keeps those together for 2 s.
-A flood that lasts longer than that, to readers of different speeds, left about 150 views of each page on a node with 240 clients: [bug 670](bugs/bug-670-lagging-crowd-is-encoded-alone.md).
+A flood that lasts longer than that, to readers of different speeds, left about 150 views of each page on a node with 240 clients: [bug 670](bugs/export/bug-670-lagging-crowd-is-encoded-alone.md).
 One thread encodes a table and sends it to the standbys in about a second, so those clients needed minutes.
 
 ## The options

@@ -37,7 +37,7 @@ The table records which views it can answer for. So a fault in any of this ends 
 
 ## Limits
 
-- A node that has skipped part of the log replaces its table. If it holds the only copy of a slot, it takes that slot's views from its former table ([bug 495](bugs/bug-495-last-copy-replaces-its-table.md)).
+- A node that has skipped part of the log replaces its table. If it holds the only copy of a slot, it takes that slot's views from its former table ([bug 495](bugs/health/bug-495-last-copy-replaces-its-table.md)).
 - A slot that nobody serves has a floor that stands still. Its copies keep every change for as long as the budget has room, and pass the floor after 10 s if it has not.
 
 ## Measured

@@ -4,9 +4,9 @@
 
 A barrier shows that each source's true state is among those that the shard saw while it ran. It does not show which of them went
 together. We had the shard hold changes back, so that each would be decided, and let export search the history for a hidden decision that had passed. Bugs
-[210](bugs/bug-210-hand-over-behind-a-hidden-backup.md), [237](bugs/bug-237-outranked-path-leaves-no-trace.md), [240](bugs/bug-240-held-back-paths-step-back.md),
-[243](bugs/bug-243-ended-path-after-a-read.md) and [244](bugs/bug-244-hidden-flapper-holds-a-withdrawal.md) were holes in that, and
-[238](bugs/bug-238-hidden-paths-cross.md) showed that no queue in the shard can do it.
+[210](bugs/upgrade/bug-210-hand-over-behind-a-hidden-backup.md), [237](bugs/deciding/bug-237-outranked-path-leaves-no-trace.md), [240](bugs/deciding/bug-240-held-back-paths-step-back.md),
+[243](bugs/deciding/bug-243-ended-path-after-a-read.md) and [244](bugs/deciding/bug-244-hidden-flapper-holds-a-withdrawal.md) were holes in that, and
+[238](bugs/deciding/bug-238-hidden-paths-cross.md) showed that no queue in the shard can do it.
 
 ## What we do
 
@@ -39,7 +39,7 @@ all do the same: some route has input, and waits for the next barrier.
 
 If a barrier takes over 1.6 s even with all input held, no hold is long enough for two. A route that also flaps is then not withdrawn until it rests.
 
-Beside hostile flappers a hidden withdrawal takes longer than P2's 30 ms: [bug 333](bugs/bug-333-flappers-delay-hidden-withdrawals.md).
+Beside hostile flappers a hidden withdrawal takes longer than P2's 30 ms: [bug 333](bugs/export/bug-333-flappers-delay-hidden-withdrawals.md).
 
 ## What an attack found
 

@@ -121,8 +121,8 @@ connection was tried first, and left the clients of eight threads 1.9 times apar
 
 ## What no ACK can hide
 
-The kernel's count of the frames that have yet to leave the card is [a floor under the window's use and its delay](bugs/bug-86-blind-acks.md).
-And after a pause the window [must be proven again](bugs/bug-121-narrow-beyond-the-card.md).
+The kernel's count of the frames that have yet to leave the card is [a floor under the window's use and its delay](bugs/flow/bug-86-blind-acks.md).
+And after a pause the window [must be proven again](bugs/flow/bug-121-narrow-beyond-the-card.md).
 
 ## What it does not do
 

@@ -82,7 +82,7 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The latest result
 
-These ran on `1983696c`. The only later change of the program undoes the fix of [bug 446](bugs/bug-446-trial-ends-at-once-beside-a-drain.md), in `f7c586b0`. They all shared one machine, at load averages of 35 to 175 on 32 cores.
+These ran on `1983696c`. The only later change of the program undoes the fix of [bug 446](bugs/changes/bug-446-trial-ends-at-once-beside-a-drain.md), in `f7c586b0`. They all shared one machine, at load averages of 35 to 175 on 32 cores.
 
 | check | result |
 | --- | --- |
@@ -98,9 +98,9 @@ Each failure was run again with less load, to tell starvation from a bug:
 
 | failure | what it showed | with less load |
 | --- | --- | --- |
-| `all-at-once` | a healthy node taken out, bystanders closed, and routes sent twice | **The repeats stay: [bug 456](bugs/bug-456-repeats-under-attack.md).** The rest did not recur. `c5913ee` also had a node taken out and a session lost when it was starved |
+| `all-at-once` | a healthy node taken out, bystanders closed, and routes sent twice | **The repeats stay: [bug 456](bugs/export/bug-456-repeats-under-attack.md).** The rest did not recur. `c5913ee` also had a node taken out and a session lost when it was starved |
 | `attacks` | a healthy node taken out, and routes sent twice | passed |
-| `PART=1 outage_evicts_prompt_readers` | some 185 clients closed, in three runs on shared cores | passed once on free cores. It is probably the rule for an overdrawn node ([bug 289](bugs/bug-289-outage-evicts-prompt-readers.md)) |
+| `PART=1 outage_evicts_prompt_readers` | some 185 clients closed, in three runs on shared cores | passed once on free cores. It is probably the rule for an overdrawn node ([bug 289](bugs/memory/bug-289-outage-evicts-prompt-readers.md)) |
 | `narrow_paced_takeover` | two sessions with a hold time of 3 s ended | passed three times, as did `9ba22774` beside it |
 | `paced_takeover` | trouble before any fault | passed |
 | `shard_overflow` | a node taken out | passed |
@@ -151,8 +151,8 @@ These ran just before the latest changes for bugs 200, 205 and 207, on four core
 | `soak`, whole | Passed, with 105 million advertisements checked. **Its memory rises ever more slowly, but had not stopped.** The fullest node had peaked at 115 MiB after 6 minutes, 123 after 15, 128 after 27 and 130 after 35, and at 145 in the last `peel`s. |
 | With seed 5: `reimport`, `partition-sixteen`, `far-clients`, `deaths`, `restart`, `pause`, `sites`, `poison`, `full-links`, `narrow`, `hostile`, `interop`, `half-dead`, `maintenance` | Passed. |
 | `make demo`, `try-package.sh`, `try-systemd.sh`, and `try-upgrade.sh` from `bc80388` and back | Passed. |
-| The restart of [bug 117](bugs/bug-117-loop-that-allocates.md) under systemd | A copy of `try-systemd.sh`, not kept, had the planted bugs, 256 MiB and four offenders. In two runs of two, each node replaced itself and became ready again. Its unit stayed active with the same process id, and both BIRDs kept their sessions and routes. |
-| The last two mends of [bug 203](bugs/bug-203-cached-pass-in-a-gap.md) | Each was undone by itself. Its own test then failed, and the other's passed. |
+| The restart of [bug 117](bugs/memory/bug-117-loop-that-allocates.md) under systemd | A copy of `try-systemd.sh`, not kept, had the planted bugs, 256 MiB and four offenders. In two runs of two, each node replaced itself and became ready again. Its unit stayed active with the same process id, and both BIRDs kept their sessions and routes. |
+| The last two mends of [bug 203](bugs/export/bug-203-cached-pass-in-a-gap.md) | Each was undone by itself. Its own test then failed, and the other's passed. |
 
 The first run of that copy then failed by its own mistake. It sent four more offenders and wanted every node to restart again, but one node met only three loops, and stayed at 91 MiB.
 The second run left that step out, and passed all the script's own steps after the restarts.
@@ -167,7 +167,7 @@ At `74597fd` a second reader ran all 55 parts, 168 cases and 17 scenarios, once 
 
 | case | bug | what it showed |
 | --- | --- | --- |
-| `narrowing_paced_takeover` | **[207](bugs/bug-207-restart-on-fallen-cards.md), new and open** | 53 sessions with a hold time of 3 s ended after a restart. The cause is not known. Further runs, to compare this program with `bc80388`, did not show it on either, and do not undo this result. |
+| `narrowing_paced_takeover` | **[207](bugs/flow/bug-207-restart-on-fallen-cards.md), new and open** | 53 sessions with a hold time of 3 s ended after a restart. The cause is not known. Further runs, to compare this program with `bc80388`, did not show it on either, and do not undo this result. |
 | `FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart` | 47 | Another peer's changes took over 30 s. The plain `FORM=unlike`, which failed before, passed. |
 | `narrow_card`, also with `NODE=leader` | 81 | The node was not taken out. |
 | `PAUSE=0 hoarding_loop` | 117 | A node held 509 MiB of its 256. The five other new cases of that bug passed. |
@@ -387,7 +387,7 @@ It found four things.
 
 1. A client that had stalled during a change of policy got its table again once more than 20 further changes had come, at any budget. The table recalled its shards' statements for 20 versions. Mended by 47bf83de.
 2. When all three copies of a session returned from a pause of 6 s, in which more had passed than the log keeps, the prompt client got a Cease. The fresh Loc-RIB lacked what it held. f675947c kept the session.
-3. [Bug 504](bugs/bug-504-death-sheds-a-stalled-client.md): a death takes room from stalled clients.
+3. [Bug 504](bugs/memory/bug-504-death-sheds-a-stalled-client.md): a death takes room from stalled clients.
 4. In `reviews_freeze_slow_clients.py` the last client is right after 33, 17 and 15 s, and under f675947c after 4.3 and 2.4 s, taken in turns. Beside other labs it took 89 s. The case allows 30. The cause was not sought.
 
 A move between route distinguishers leaves no gap, unless the routes' target had changed before: then a prompt client lacked 883 of 6,000 prefixes for a time. Nothing promises that, and under f675947c it was over 2,000 either way.
@@ -404,10 +404,10 @@ Tried on three real nodes, by a reader who had written none of it. The scripts w
 | An OPEN with 17 families, ADD-PATH and graceful restart, in the extended form | It is accepted. Ours has 238 bytes after its header, so it never needs that form. |
 | Flowspec rules of 238 to 4,097 bytes, ten malformed or unknown routes, `max_prefixes_in`, `add_path.families` | As documented. |
 | One label without its bottom-of-stack bit | `ipv4-labelled:11.1.3.0/24` is read as a default route with two labels, which has the same bytes. RFC 8277 says to ignore the bit, but such a stack is valid under RFC 3107. It is left so, and documented. |
-| `config diff`, the loss guard, `why` and `show route --to`, against ten peers' tables, over 35 random changes in six families, with ADD-PATH, a location, eBGP, and a paused or dead node | [Bug 541](bugs/bug-541-preview-keeps-old-costs-in-aigp.md). The preview also counts no change where a peer only gains or loses an identical copy of a path. Few changes lost enough to be refused. |
+| `config diff`, the loss guard, `why` and `show route --to`, against ten peers' tables, over 35 random changes in six families, with ADD-PATH, a location, eBGP, and a paused or dead node | [Bug 541](bugs/previews/bug-541-preview-keeps-old-costs-in-aigp.md). The preview also counts no change where a peer only gains or loses an identical copy of a path. Few changes lost enough to be refused. |
 | Markup and quotes in the names of policies and terms, and in a description | They stay text on the page and in the metrics. The commands print a name's control characters as they are. The page's link to a flowspec rule with `@` did not load again, which is mended. |
 | MACs changed back and forth, and swapped, under churn, with the leader or another node killed or paused, also under `routed` | No session or route was lost. |
-| A signed IPv6 peer's fragments, through takeovers | [Bug 540](bugs/bug-540-ipv6-fragments-are-misread.md). Since the fix it holds with one door, three, and under `routed`. |
+| A signed IPv6 peer's fragments, through takeovers | [Bug 540](bugs/ingress/bug-540-ipv6-fragments-are-misread.md). Since the fix it holds with one door, three, and under `routed`. |
 
 Not tried: merged frames, a real bond, service families at scale in the preview, and searches by attribute.
 
@@ -420,7 +420,7 @@ Not tried: merged frames, a real bond, service families at scale in the preview,
 | nor while a shard waits for its review, or is under it | 0 of 11 |
 
 So the cause lies in `PathTable::decide`, and not in export. A new owner reviews a shard in slices, in no useful order. The old route's barrier can end, and its withdrawal go out, before the new route's slice
-has been decided. The last build is no fix, as steady input would keep all withdrawals away. A withdrawal should wait only for what its own shard had queued, or had yet to review, when its barrier ended. That is the fix of [bug 570](bugs/bug-570-withdrawal-overtakes-a-moved-mac.md).
+has been decided. The last build is no fix, as steady input would keep all withdrawals away. A withdrawal should wait only for what its own shard had queued, or had yet to review, when its barrier ended. That is the fix of [bug 570](bugs/export/bug-570-withdrawal-overtakes-a-moved-mac.md).
 
 ## The audit after the exact export
 
@@ -429,7 +429,7 @@ It ran at bc4291df, beside the tests and other labs, and was stopped with some p
 | parts | result |
 | --- | --- |
 | `three`, `five`, `six`, `sixteen`, `floods`, `floods-routed`, and 25 of the second lab's 27 | passed |
-| `attacks`, `all-at-once` | failed: [bug 497](bugs/bug-497-growers-get-bystanders-closed.md) |
+| `attacks`, `all-at-once` | failed: [bug 497](bugs/sessions/bug-497-growers-get-bystanders-closed.md) |
 | `paths`, `ops` | failed, as the audit copied half of a list that the open lab's file had spread over several lines. It is one line again |
 | `storm` | failed, as it emptied three disks of five, [which it no longer does](changed-tests.md) |
 | the first lab's parts from `settled` on, and the third's from `planted` on | no result |
@@ -444,10 +444,10 @@ Tried with scripted peers, by a tester who had written none of it, at 2ca69b93, 
 | No peer harms another. | One run: four PEs with 49,000 memberships each made 32,000 changes in 20 s, through a kill. Some routes had 300 targets. | No session ended. Bystanders' changes paused for up to 0.8 s before the kill, with no control to compare. |
 | After a blackout, clients get nothing until the known peers' tables are whole. | `restart_promises.py deferral` and `constrained`: 21 runs, with five kinds of outage, a second blackout, rolling restarts, a refresh, a flapping feed, three ways to stop waiting, and a kill, drain or change as the wait ends. | Bugs 610 and 611. Three disks that were emptied in turn also ended the wait. |
 | Long-lived routes are marked, rank last, and go on time. The N bit keeps routes. | `long_lived` and `notified`: 12 runs, most with 60,000 prefixes and ADD-PATH. | Bugs 612 and 615. |
-| No fault of one node fails a live peer's BFD, and dead peers are found. | `bfd_promises.py`: over 40 runs, multihop on both IP versions, with nine kinds of thread frozen, ten other faults, new timers, AdminDown, the C bit, changed keys and blackouts. | [Bug 616](bugs/bug-616-slow-rack-fails-bfd.md). Dead peers' routes went in 0.3 to 0.4 s, or up to 1.6 s if a node died with them. |
+| No fault of one node fails a live peer's BFD, and dead peers are found. | `bfd_promises.py`: over 40 runs, multihop on both IP versions, with nine kinds of thread frozen, ten other faults, new timers, AdminDown, the C bit, changed keys and blackouts. | [Bug 616](bugs/bfd/bug-616-slow-rack-fails-bfd.md). Dead peers' routes went in 0.3 to 0.4 s, or up to 1.6 s if a node died with them. |
 | Our default route replaces the table's, and gives way without a gap. | `default_route_at_random.py`: 4 seeds and 52 rounds, each with a fault and three changes of single peers' keys. | Nothing. |
 | `doctor` ends no session. | Over 80 calls under churn: three at once, during kills, pauses and drains, with three doors and under `routed`. | Nothing. |
-| `import` translates a statement exactly, or lists it. | Four files, written after reading the readers for FRR and Junos. | Bugs [613](bugs/bug-613-import-drops-what-follows-srv6.md) and [614](bugs/bug-614-imported-limit-counts-more.md). |
+| `import` translates a statement exactly, or lists it. | Four files, written after reading the readers for FRR and Junos. | Bugs [613](bugs/import/bug-613-import-drops-what-follows-srv6.md) and [614](bugs/import/bug-614-imported-limit-counts-more.md). |
 
 | bug | what peers saw |
 | --- | --- |
@@ -478,12 +478,12 @@ A tester who wrote none of these ran them on four busy cores, on builds from 2ca
 | runs | result |
 | --- | --- |
 | `crowd_is_exact.py`, 32 runs: 455 faults that hit 1,398 members of streams, 103 suspensions, 248 changes of policy, 806 reconnections, 1,727 refreshes, 18 million routes and 2.4 MB of resent bytes. 15 runs were signed, 15 had clients that stalled through all restarts, three had 20 ms between zones, and three the SACK prompt | No breach. Four runs complained by the checker's fault, two of them a round early: it took a KEEPALIVE in flight for unfinished work. A falsified attribute, table and capture each made it fail |
-| One more, on starved cores | [Bug 622](bugs/bug-622-starting-node-fills-a-mailbox.md) |
+| One more, on starved cores | [Bug 622](bugs/health/bug-622-starting-node-fills-a-mailbox.md) |
 | The referee, four runs: 60 clients with a hold time of 3 s through double takeovers; promotions amid import changes, resets and handovers; and floods of a million paths through deaths, with and without 20 ms between zones | No breach |
 | `history.py`, three seeds with graceful restarts; `output_is_exact.py`, two | No breach |
 | `signed_join.py`, six runs: 60 clients on both IP versions, keys of 1 to 80 bytes, an MSS of 536 or 1,001 | Every table was whole, and every client got its Cease |
-| `cluster stop` without a majority, under churn | [Bug 621](bugs/bug-621-stop-misses-members.md). With two deaths 100 ms apart, 3a013fcf once left 9 of 34 peers too, which three runs of the new build did not |
-| 20 to 100 costly floods | [Bug 620](bugs/bug-620-many-costly-floods.md) |
+| `cluster stop` without a majority, under churn | [Bug 621](bugs/maintenance/bug-621-stop-misses-members.md). With two deaths 100 ms apart, 3a013fcf once left 9 of 34 peers too, which three runs of the new build did not |
+| 20 to 100 costly floods | [Bug 620](bugs/flow/bug-620-many-costly-floods.md) |
 
 The three bugs' cases pass since their fixes.
 
@@ -498,7 +498,7 @@ Tried with scripted peers, by a tester who had written none of it, at e5c12c6a. 
 | --- | --- | --- |
 | A backup that was acknowledged before the primary went leaves no gap, nor does a MAC address that moves. P1 to P4 hold in floods. | `floods_keep_promises.py`: 16 rounds, 223 tables of 90,000 or 180,000 prefixes handed over with 100 or 200 MAC moves each, and 105 million judged routes. It had 6 kills, 3 pauses, 2 partitions, 2 slow links and 3 changes of import policy, on three nodes or on five in three zones. | Nothing. The control fails. |
 | Floods keep no route waiting for ever. | In those rounds, for up to 40 s: a quiet peer's changes inside the flood, a session's end, and a flooder's own single changes. | The first took up to 1.8 s, and the second 2.2 s. The last took up to 9.5 s from their ACK between zones, and 6.1 s on three nodes, where the control took 0.2 s. |
-| End-of-RIB follows all that was saved before the session began. | A client joined in each round. Then `end_of_rib_passes_postponed_routes.py`, also after blackouts. | Bugs [630](bugs/bug-630-end-of-rib-passes-postponed-routes.md) and [631](bugs/bug-631-flood-prolongs-a-restart.md), both regressions. Postponing was taken out. |
+| End-of-RIB follows all that was saved before the session began. | A client joined in each round. Then `end_of_rib_passes_postponed_routes.py`, also after blackouts. | Bugs [630](bugs/restart/bug-630-end-of-rib-passes-postponed-routes.md) and [631](bugs/restart/bug-631-flood-prolongs-a-restart.md), both regressions. Postponing was taken out. |
 | Where followers count commits, no client steps back, one order explains all, and no answer is older than what a client has seen. | `far_zones_keep_one_order.py`: 53 faults of the leader or its zone, of 13 kinds, on 3, 5, 6 and 7 nodes. In 17 the leader heard all 30 ms late. It judged 770,000 routes and 39,000 answers of `/v1/routes`. | Nothing. The longest pause was 0.9 s. The control for stale answers fails; the check of one order has none. |
 
 At b91ab5c5, without postponing, the four listed cases of both bugs pass, and a flooder's single changes take 0.3 s at most. Three alarms were the model's own mistakes: a wrong hold time, a prefix that a new policy refused, and a version that may be skipped.

@@ -3,8 +3,8 @@
 ## The problem
 
 The [forecast](maintenance.md) of a departure knows only of faults that probes meet. A filter that picks out the peers' packets is none of those.
-So a drain could give the ingress to deaf ports and report success ([434](bugs/bug-434-drain-to-racks-on-trial.md)), and a drained node that alone passed TCP, or
-whose rack alone reached the spine, stayed idle while all sessions ended ([1541](bugs/bug-1541-drained-node-alone-passes-tcp.md), [1542](bugs/bug-1542-drained-rack-is-the-only-way.md)).
+So a drain could give the ingress to deaf ports and report success ([434](bugs/maintenance/bug-434-drain-to-racks-on-trial.md)), and a drained node that alone passed TCP, or
+whose rack alone reached the spine, stayed idle while all sessions ended ([1541](bugs/maintenance/bug-1541-drained-node-alone-passes-tcp.md), [1542](bugs/maintenance/bug-1542-drained-rack-is-the-only-way.md)).
 Each looks like dead peers or an outage of the router, so the rule is to do what is harmless in both.
 
 ## What was built
@@ -15,8 +15,8 @@ Each looks like dead peers or an outage of the router, so the rule is to do what
 2. Once the node holds nothing, and its ingress has been gone for 250 ms (1 s under `routed`), every session probes its peer. If no more are silent than before, the node may stop.
 3. If more fall silent, and ingress has failed over or 5 s have passed, the node works again for 10 s. Ingress failover then reaches it, and leaves its usual evidence against the others.
    With that evidence a new drain is undone, and SIGTERM waits. Without it the peers are dead, and a second attempt counts them as silent before.
-   In that attempt silent peers get up to 10 s to answer, by their hold time ([bug 1930](bugs/bug-1930-flapping-peer-fails-a-drain.md)). If it fails too, the drain is undone all the same, and SIGTERM tries again after a minute.
-4. A drained node is recalled while no node is known to reach the peers of an IP version. That takes [several silent peers](bugs/bug-1931-sole-peer-bars-departures.md), and recalls [two nodes at most](bugs/bug-1933-recalled-nodes-hold-all-copies.md). After 10 s without such a doubt its drain resumes, with the same check. If that fails, the node works until the operator drains it again.
+   In that attempt silent peers get up to 10 s to answer, by their hold time ([bug 1930](bugs/maintenance/bug-1930-flapping-peer-fails-a-drain.md)). If it fails too, the drain is undone all the same, and SIGTERM tries again after a minute.
+4. A drained node is recalled while no node is known to reach the peers of an IP version. That takes [several silent peers](bugs/maintenance/bug-1931-sole-peer-bars-departures.md), and recalls [two nodes at most](bugs/maintenance/bug-1933-recalled-nodes-hold-all-copies.md). After 10 s without such a doubt its drain resumes, with the same check. If that fails, the node works until the operator drains it again.
 
 The times and the allowance for crowds of over 5,000 peers are those of ingress failover. The failure detector has no new rule.
 

@@ -36,7 +36,7 @@ It keeps that slot when it is removed, as its connection may still be closing. N
 
 The table is not saved. A generation begins with a fresh plan, so the disk's format is unchanged, and an old disk gets the gain. A shadow gets a fresh plan with the configuration that it copies,
 and all its slots are born again in that entry. So sessions that are handed over are placed, and the hand-over's format knows nothing of it.
-A peer that has been removed is not in that plan, but may still bring a hold-down or a closing session. Its address is then added with its hashed slot ([bug 2100](bugs/bug-2100-hand-over-splits-a-removed-peer.md)).
+A peer that has been removed is not in that plan, but may still bring a hold-down or a closing session. Its address is then added with its hashed slot ([bug 2100](bugs/upgrade/bug-2100-hand-over-splits-a-removed-peer.md)).
 
 A table has at most 32,768 steps, which is 16,000 scattered addresses. Past that, all further addresses are hashed.
 

@@ -56,7 +56,7 @@ The delays include those of the listeners, which were slow and on a busy machine
 
 The first version gave up a pass whenever the rules moved on, as export does for any new policy. With three changes in a row that happened
 in the middle of a pass, so nothing was known about what the peers held, and they were sent 3.8 million needless withdrawals. A pass that leads to
-the same newest rules is now finished first, unless it would announce a route under [rules that have ended](bugs/bug-189-pass-outlives-its-rules.md).
+the same newest rules is now finished first, unless it would announce a route under [rules that have ended](bugs/export/bug-189-pass-outlives-its-rules.md).
 
 ## What is left
 

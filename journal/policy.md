@@ -12,7 +12,7 @@ property test compares it with a plain search.
 
 **AS paths** are matched as text by the `regex` crate, in the notation of FRR and IOS. An automaton over
 AS numbers would be faster, but it would be our own code for something that runs once an attribute set.
-A long policy has [an index](bugs/bug-47-long-import-policy.md) that rules most of its expressions out.
+A long policy has [an index](bugs/containment/bug-47-long-import-policy.md) that rules most of its expressions out.
 
 **Classes.** `Policy::prefix_class` says which prefixes a policy cannot tell apart, so callers run it
 once for each attribute set and class.

@@ -2,8 +2,8 @@
 
 Two loads stopped the main job at 4833e38c. Both come from a black-box load generator, on 5 nodes and 32 vCPUs.
 
-- **Many talkers** ([bug 1780](bugs/bug-1780-many-talkers-never-converge.md)): 4,800 clients connect at once. Each originates 60 prefixes, and two also send 300,000. They never got their table.
-- **A rejoin in a crowd** ([bug 1781](bugs/bug-1781-rejoin-in-a-crowd.md)): 1,680 of 2,650 clients read slowly, 250 join, and a node restarts under 12,000 updates a second. It was still `joining` after 40 s, and prompt clients' p99 was 11 to 15 s.
+- **Many talkers** ([bug 1780](bugs/export/bug-1780-many-talkers-never-converge.md)): 4,800 clients connect at once. Each originates 60 prefixes, and two also send 300,000. They never got their table.
+- **A rejoin in a crowd** ([bug 1781](bugs/export/bug-1781-rejoin-in-a-crowd.md)): 1,680 of 2,650 clients read slowly, 250 join, and a node restarts under 12,000 updates a second. It was still `joining` after 40 s, and prompt clients' p99 was 11 to 15 s.
 
 ## The causes
 
@@ -66,7 +66,7 @@ A tester timed that, with counters, and with the two loads in turns. In these ru
 
 ## P3 against the talkers' time
 
-The first fix let a flood pass while first tables outnumbered backlogs, and let all churn pass. Both broke P3 where 4833e38c kept it ([1900](bugs/bug-1900-flood-passes-beside-first-tables.md), [1901](bugs/bug-1901-heavy-churn-outruns-export.md)).
+The first fix let a flood pass while first tables outnumbered backlogs, and let all churn pass. Both broke P3 where 4833e38c kept it ([1900](bugs/flow/bug-1900-flood-passes-beside-first-tables.md), [1901](bugs/flow/bug-1901-heavy-churn-outruns-export.md)).
 These are single runs of `flood_outruns_export.py`, several at a time on five cores. Each cell has the seconds until the flood was acknowledged, and from then until clients had it.
 
 | | 4833e38c | the first fix | now |

@@ -19,7 +19,7 @@ Nodes ran as the user `stratus` with CAP_NET_RAW. A small script stood in for th
 
 ## What stopped the reader
 
-The first is [bug 800](bugs/bug-800-old-ports-come-back.md), since fixed. The manual now covers the others.
+The first is [bug 800](bugs/upgrade/bug-800-old-ports-come-back.md), since fixed. The manual now covers the others.
 
 1. **A version from before a hand-over holds the old ports.** After restoring it or rolling back to it, the cluster says `settled, and can take 1 more failure`.
    But a restarted node cannot rejoin, and its message suggests `cluster recover`. Applying the current file cures it, with no session lost.
@@ -32,7 +32,7 @@ The first is [bug 800](bugs/bug-800-old-ports-come-back.md), since fixed. The ma
 7. The example of a change did not show the edit. `Duty`, `still mending`, `This file may lack` and the `standalone` line that recovery writes were not explained.
 
 Two messages misled, and are fixed. With `--socket`, a stopped node was reported as `only root and the node's own user and group may`.
-After a hand-over, `config diff` could print `No setting changes.` and then `This file may lack` for every version ([bug 801](bugs/bug-801-equal-file-may-lack-versions.md)).
+After a hand-over, `config diff` could print `No setting changes.` and then `This file may lack` for every version ([bug 801](bugs/changes/bug-801-equal-file-may-lack-versions.md)).
 
 ## What was not tried
 

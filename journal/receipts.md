@@ -18,8 +18,8 @@ The map keeps the entries that began the last 64 versions, which turns a log ind
 | A deposed owner knows too few peers | Only the owner in the epoch of a proven map answers for a slot. |
 | After a hand-over every session looks ended | Answers count only if a later read index still shows this cluster speaking. |
 | A client that is restarting keeps our old routes | It is awaited until it is back, or given up. |
-| It keeps them on its new session too, [until End-of-RIB](bugs/bug-2421-receipt-before-end-of-rib.md) | It is awaited until it has acknowledged that. |
-| No shard states a generation's [first version](bugs/bug-2420-receipt-before-own-routes.md) | The Loc-RIB must have every own route. |
+| It keeps them on its new session too, [until End-of-RIB](bugs/changes/bug-2421-receipt-before-end-of-rib.md) | It is awaited until it has acknowledged that. |
+| No shard states a generation's [first version](bugs/changes/bug-2420-receipt-before-own-routes.md) | The Loc-RIB must have every own route. |
 | An index may date from before a restart or a hand-over | It is refused if the log is shorter. Otherwise it names some version of this cluster. The first has all that was saved, and an adopted session's output has all that it is owed. |
 | Churn and new sessions would never let all be level at once | The index, each offset and each slot's peers are fixed when first seen. |
 

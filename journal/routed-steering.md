@@ -66,7 +66,7 @@ The connection that forwards packets between two nodes is given up after a secon
 the longest delay was 3.4 s with a limit of 2 s, and 1.8 to 2.4 s with this one and a nudge.
 
 **What is missing.** The sender picks the router by which a probe leaves, but the spine picks the one by which it arrives. If one of a rack's two routers loses only large
-packets, and only inwards, just the nodes whose probes hash to it withdraw. No session ended in that case, but UPDATEs were up to 4.9 s late. [Bug 36](bugs/bug-36-two-routers.md) has the remedy.
+packets, and only inwards, just the nodes whose probes hash to it withdraw. No session ended in that case, but UPDATEs were up to 4.9 s late. [Bug 36](bugs/ingress/bug-36-two-routers.md) has the remedy.
 
 ## A wrong guess
 

@@ -86,7 +86,7 @@ The lab's PE did not, and the others waited for its routes until time was up. Wi
 A PE now dials again if a phase has a fault and it has not read a byte, and 4 of 4 pass. Any later loss is still a violation.
 
 **The panic has no known cause.** Its message was not kept, so we do not know whether it was a node's. It did not return in over 30 starved runs with backtraces on, though about half of those ended early:
-threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired ([bug 686](bugs/bug-686-starved-load-ends-sessions.md)).
+threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired ([bug 686](bugs/health/bug-686-starved-load-ends-sessions.md)).
 
 The rig now prints every node's panic before it removes the logs. Two runs on starved cores with overflow checks and debug assertions passed: one with those in the nodes, and one in the lab too.
 

@@ -3,8 +3,8 @@
 ## The problem
 
 A removed node keeps a valid certificate, and knows the cluster's id. A node without a leader must heed callers that it does not list, as its disk may be old
-([bug 222](bugs/bug-222-bad-disk-after-replacements.md)). So after a loss of power, that key could give a forged record to every node
-([bug 106](bugs/bug-106-removed-node-in-a-rewritten-file.md)). A test with a forged record of a higher rank showed all sound disks taking it.
+([bug 222](bugs/bootstrap/bug-222-bad-disk-after-replacements.md)). So after a loss of power, that key could give a forged record to every node
+([bug 106](bugs/bootstrap/bug-106-removed-node-in-a-rewritten-file.md)). A test with a forged record of a higher rank showed all sound disks taking it.
 
 ## The options
 
@@ -38,7 +38,7 @@ Two entries and two saves after a removal. An unlisted member is heeded one hell
   While it holds a forged record, the sound nodes wait, and say why.
 - The key can still give notice of a newer record, which keeps nodes without a leader from forming a cluster for ten minutes, and stops a cluster of one.
   A notice must be believed without a secret, as it is meant for images of removed nodes, which must be told none.
-- [Bug 348](bugs/bug-348-new-authority-lets-a-rival-form.md): images of enough former nodes, which no member reaches, have the disks and hear the messages that they had before their removal.
+- [Bug 348](bugs/bootstrap/bug-348-new-authority-lets-a-rival-form.md): images of enough former nodes, which no member reaches, have the disks and hear the messages that they had before their removal.
   They had to form a cluster then, so no rule between nodes can stop them. Only the members' announcements on the peers' segment could, under `link` steering.
   `cluster create` now listens for those. A starting node does not, as any host there could then keep the cluster down after a loss of power.
-- [Bug 347](bugs/bug-347-moved-nodes-found-a-rival.md) is part of 348 now. The list of former nodes was dropped only by releases whose disks have no id, and no node starts from those.
+- [Bug 347](bugs/bootstrap/bug-347-moved-nodes-found-a-rival.md) is part of 348 now. The list of former nodes was dropped only by releases whose disks have no id, and no node starts from those.

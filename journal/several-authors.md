@@ -1,6 +1,6 @@
 # How do several authors share one configuration?
 
-A job that ran `diff` and `apply` deleted another job's peer, and enabled one that had been disabled ([bug 1820](bugs/bug-1820-master-file-undoes-anothers-change.md)).
+A job that ran `diff` and `apply` deleted another job's peer, and enabled one that had been disabled ([bug 1820](bugs/changes/bug-1820-master-file-undoes-anothers-change.md)).
 The guard was a version number, which `diff` advanced. One operator with one file must notice nothing, and commands that add single peers are to follow.
 
 ## Options
@@ -37,7 +37,7 @@ Releasing a peer once some file lists it was the first idea. But a job that appl
 
 ## Files that the cluster cannot recognise
 
-A second reader tried to let two innocent files through: an edited copy of `config show`, and a job's checkout at a new path ([bugs 1940 and 1941](bugs/bug-1940-file-that-has-seen-all-is-refused.md)).
+A second reader tried to let two innocent files through: an edited copy of `config show`, and a job's checkout at a new path ([bugs 1940 and 1941](bugs/changes/bug-1940-file-that-has-seen-all-is-refused.md)).
 Either can have the very bytes of a stale master file, so the evidence must come from elsewhere.
 
 | option | why not |

@@ -39,7 +39,7 @@ In the same way, a slow client would have been sent the whole table again for a 
 The table now keeps, for entries whose last change left some best path alone, since when each location has
 had its own. That is of use only if the entry stays where it is in the order of a big pass, so with
 locations the owner carries those bits of the hash over from one decision to the next. A table that is
-being copied [arrives at the same dates](bugs/bug-299-copied-table-misdates.md). Peers that take several paths get no such help: an inexact pass sends them
+being copied [arrives at the same dates](bugs/export/bug-299-copied-table-misdates.md). Peers that take several paths get no such help: an inexact pass sends them
 all paths of each changed prefix.
 
 ## A location that decisions do not know yet

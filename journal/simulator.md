@@ -143,8 +143,8 @@ beside all other features, so lower seeds run as before. Such a run takes about 
 - **A dead peer can delay its own detection.** After a failover, its silence makes ingress fail over, and each move suspends BFD for 2 s more. The manual allows that, so the limit follows the moves that the router sees.
 - **A restarting peer must end its memberships at once.** Ours first held that End-of-RIB back too, and rightly got no VPN routes.
 
-The first 600 runs found bugs [1970](bugs/bug-1970-nodes-forget-an-outage-in-turn.md), [1971](bugs/bug-1971-takeover-hides-an-outage.md),
-[1972](bugs/bug-1972-late-client-shares-an-earlier-wait.md) and [1973](bugs/bug-1973-kept-bfd-packet-ends-the-next-session.md).
+The first 600 runs found bugs [1970](bugs/restart/bug-1970-nodes-forget-an-outage-in-turn.md), [1971](bugs/restart/bug-1971-takeover-hides-an-outage.md),
+[1972](bugs/restart/bug-1972-late-client-shares-an-earlier-wait.md) and [1973](bugs/bfd/bug-1973-kept-bfd-packet-ends-the-next-session.md).
 
 Two or three of these patches were planted together, and their failures told apart by the promise:
 
@@ -188,4 +188,4 @@ modelled, not run. While any node is down or any link is out of order, and for 1
 ## A stall that was wrongly excused
 
 In seed 317 a new journal connection stood still for over two seconds. It had nothing to carry at first, so all nodes said `settled`, and one end was
-taken out later. For a while the check of health excused that. But the nodes could have known, and [now they do](bugs/bug-42-settled-before-connected.md).
+taken out later. For a while the check of health excused that. But the nodes could have known, and [now they do](bugs/health/bug-42-settled-before-connected.md).

@@ -25,4 +25,4 @@ four times. Addresses 251 apart share a slot, as they always did. Placing slots 
 No other linear hash does better: whatever the multipliers, also one for each byte, some spacing times them comes out near a multiple of the
 modulus. And no hash without a secret keeps somebody who chooses addresses from choosing one slot. So we keep the one that suits the usual plans.
 
-The modulus has since been raised, as peers 251 apart all shared one node: see [bug 78](bugs/bug-78-peers-251-apart.md).
+The modulus has since been raised, as peers 251 apart all shared one node: see [bug 78](bugs/ingress/bug-78-peers-251-apart.md).

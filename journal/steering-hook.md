@@ -30,7 +30,7 @@ A trial bound the address to one machine, whose death ended the sessions. A scri
 
 BFD was at first trusted again as soon as a peer's packet had reached the new target. A dead node's late request then took the route away for a second, and BIRD was declared down. Now no node vouches for a silence in the 10 s after a move.
 
-A tester found that the target did not count the packets of [its own sessions](bugs/bug-2400-hook-misses-own-sessions.md), and that [a removal](bugs/bug-2401-removal-outruns-the-hook.md) did not wait for the route.
+A tester found that the target did not count the packets of [its own sessions](bugs/ingress/bug-2400-hook-misses-own-sessions.md), and that [a removal](bugs/ingress/bug-2401-removal-outruns-the-hook.md) did not wait for the route.
 
 ## Left open
 

@@ -28,10 +28,10 @@ A guess must stay harmless, and rare (`speed/detector/stalls.rs`).
 
 - It is made only while decisions flow, and only if each of the node's sessions keeps two copies that answer. The cluster says `degraded` meanwhile.
 - No node may have had anything from it for 35 ms, on any link. Each says so in its answer to the heartbeat. So a node whose heartbeats wait behind its data stays.
-- A majority must have [pinged it in vain](bugs/bug-741-suspension-in-a-chain-of-cuts.md), so a node that has only lost its link to the leader stays too.
+- A majority must have [pinged it in vain](bugs/health/bug-741-suspension-in-a-chain-of-cuts.md), so a node that has only lost its link to the leader stays too.
 - From 35 ms on the leader asks every 3 ms. With only the regular heartbeats, 0.5% of loss would suspend one of 16 nodes every 13 s, by our reckoning. Now a minute has none.
 - The wait grows by the round trip, and by a scheduling delay that other nodes share. A node's own is no excuse, so one that has just paused is suspended as soon as any other.
-- Nobody is suspended while a link of the leader is [full and slow](bugs/bug-675-spike-disables-suspension.md), or most links lose datagrams. Without the first rule, cards of 30 Mbit/s suspended a healthy node.
+- Nobody is suspended while a link of the leader is [full and slow](bugs/health/bug-675-spike-disables-suspension.md), or most links lose datagrams. Without the first rule, cards of 30 Mbit/s suspended a healthy node.
 - After two false alarms in 30 s, the leader waits for the dead interval. A suspension does not count as a failure of the node, and the rules that take a node out are unchanged.
 - Under `routed` steering the node keeps its route, so the routers see no flap.
 
@@ -48,7 +48,7 @@ Times are in ms from 160 ms before the node was taken out, which is its last ans
 In the one whole run, on five nodes and without [the SACK prompt](waking-peers.md), the p99 around a death was 231 ms, and 154 around the leader's. Before either death the slowest change took 50 to 100 ms.
 That run also sent a slot's copy in smaller steps, which showed no gain. No run had a false alarm.
 
-The likely reason why 16 nodes suspended nobody is [bug 675](bugs/bug-675-spike-disables-suspension.md), though scheduling delay stretches the wait too, and that host was not tried again. With the bug mended, on a quiet host,
+The likely reason why 16 nodes suspended nobody is [bug 675](bugs/health/bug-675-spike-disables-suspension.md), though scheduling delay stretches the wait too, and that host was not tried again. With the bug mended, on a quiet host,
 three deaths of three on 16 nodes were suspended 101 to 121 ms before the node was taken out. On five nodes the p99 around the leader's death was 67 ms, in one run.
 
 With the prompt, one or two peers in a death still resend only after 200 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Generated policies have a term for each customer's community, AS, prefix or route distinguisher. Each route was held against all of them ([bug 1803](bugs/bug-1803-policy-costs-all-its-terms.md)).
+Generated policies have a term for each customer's community, AS, prefix or route distinguisher. Each route was held against all of them ([bug 1803](bugs/deciding/bug-1803-policy-costs-all-its-terms.md)).
 Only AS-path expressions had an index.
 
 ## The options

@@ -58,4 +58,4 @@ them all, unless each entry had two more indexes. And clients that stall at diff
 ## Since then
 
 The allowance for each address let a stalled client get an honest feed closed, and the exact cure was built after all: see
-[bug 22](bugs/bug-22-stalled-client-closes-source.md). [Bug 28](bugs/bug-28-crowded-shard.md) replaced the falling share of a shard.
+[bug 22](bugs/memory/bug-22-stalled-client-closes-source.md). [Bug 28](bugs/memory/bug-28-crowded-shard.md) replaced the falling share of a shard.

@@ -21,7 +21,7 @@ The ranking alone closes 1110 and 1336. Ignoring stale routes closes 1114.
 ## The costs
 
 - A living PE that the feed omits loses to its backup. That includes an area whose only producer is 25 s past its Restart Time, whose stale routes used to count.
-  A stale topology that was being refreshed did the same, until [the costs waited for that](bugs/bug-1920-refresh-demotes-living-pes.md).
+  A stale topology that was being refreshed did the same, until [the costs waited for that](bugs/igp/bug-1920-refresh-demotes-living-pes.md).
 - If a preferred exit dies while its backup's area is missing from the feed, both rank last, and the dead one wins until its session ends. Before, the client got neither, even afterwards (`dead_exit_beside_a_missing_area.py`).
 - A peer that is sent a rewritten next hop cannot check it. It keeps a dead PE's sole route for that PE's hold time.
 

@@ -1,6 +1,6 @@
 # A takeover in a VPN burst
 
-After a death in a burst, 2,040 PEs needed 59 s to converge ([bug 1911](bugs/bug-1911-death-in-a-vpn-burst.md)).
+After a death in a burst, 2,040 PEs needed 59 s to converge ([bug 1911](bugs/export/bug-1911-death-in-a-vpn-burst.md)).
 The [order of withdrawals](withdrawal-order.md) had made each backlog a PE's own work, and a takeover gave a hundred PEs a backlog on every node.
 
 ## The options
@@ -37,4 +37,4 @@ A larger name for a step made a test of unicast fail: the cache counts its names
 In the first of those runs, input lasted about 50 s while a third of the cores were idle, and the waiting crowd needed about 22 s more. In that time a node's exporting thread was
 four fifths busy, mostly with encoding first tables and common pages. That keeps P3, with little to spare.
 
-The checker's whole run does not pass yet: [bug 1912](bugs/bug-1912-large-vpn-node-settles-late.md).
+The checker's whole run does not pass yet: [bug 1912](bugs/export/bug-1912-large-vpn-node-settles-late.md).

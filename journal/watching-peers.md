@@ -1,6 +1,6 @@
 # How are flaps and each peer's routes counted across nodes?
 
-[A peer that was down had no metric](bugs/bug-530-down-peers-are-invisible.md), and nothing said how many of a peer's routes were accepted. A peer has no fixed home here: its session moves, its accepted paths lie in 256 shards on all nodes,
+[A peer that was down had no metric](bugs/answers/bug-530-down-peers-are-invisible.md), and nothing said how many of a peer's routes were accepted. A peer has no fixed home here: its session moves, its accepted paths lie in 256 shards on all nodes,
 and no table is kept of what it was sent.
 
 ## Flaps

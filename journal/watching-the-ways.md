@@ -62,7 +62,7 @@ Without probes, one of 30 seeds of the simulator lost a session, and with them n
 ## What is missing
 
 - Only one of a node's doors in each IP version is probed through the router.
-- Probes miss a flow that is lost before its door, and a door that the router has never reached. [Trials](bugs/bug-33-door-deaf-to-peers.md) were added for those.
+- Probes miss a flow that is lost before its door, and a door that the router has never reached. [Trials](bugs/ingress/bug-33-door-deaf-to-peers.md) were added for those.
 - At a0d331f, on a busy machine, `leader-deaf` held UPDATEs up for 4.4 s on seven nodes, where 3 s are allowed. No session ended.
 
 ## The remedies in full

@@ -63,7 +63,7 @@ What we do has three parts.
   decided, its next batch says so: 14 bytes, and one for each shard.
 - **Lists.** The encoder leaves out a withdrawal that takes a peer's last path, unless the decision has passed. It lists it instead,
   and only the sessions that a list concerns keep it. Each withdrawal is thus sent once, or not at all, and chunks are shared as before.
-  The lists [move with the session](bugs/bug-92-withdrawals-after-a-takeover.md). If they grow too long, one pass withdraws all that has become hidden since the first.
+  The lists [move with the session](bugs/deciding/bug-92-withdrawals-after-a-takeover.md). If they grow too long, one pass withdraws all that has become hidden since the first.
 - **History.** A listed withdrawal goes out if the peer has seen no path in any decision since one that has passed. Asking only whether
   the present decision has passed would let a hidden path that flaps keep the old route alive. And the decisions in between
   matter, since a path that came and went unsent needs a barrier of its own.

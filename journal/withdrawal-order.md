@@ -36,7 +36,7 @@ A search moves prefixes at random among four PEs. The prototype's figures are fo
 | All announcements first, each as of the present | 7,454 | A route that moves twice in one round is missed in every place. |
 | **The same, as of a fixed target** | 0 | |
 
-[Bug 913](bugs/bug-913-moved-route-is-withdrawn-first.md) has four more, on paper. It rejected this one, because withdrawals would wait for a whole round. That was our wrong guess:
+[Bug 913](bugs/export/bug-913-moved-route-is-withdrawn-first.md) has four more, on paper. It rejected this one, because withdrawals would wait for a whole round. That was our wrong guess:
 they wait only while some route has been replaced, and a round is what the route would mostly have waited anyway.
 
 | case | 4833e38c | with the rule |
@@ -62,7 +62,7 @@ We changed these things in the prototype:
 
 ## First tables, memberships and policies
 
-A tester added these ([bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md)). A view still has one set of rules and one filter.
+A tester added these ([bug 1910](bugs/export/bug-1910-no-order-under-a-new-policy.md)). A view still has one set of rules and one filter.
 
 - **No round begins inside a first table.** An unsent range goes to the present, so it could miss the routes of a target. The sent pages that have withdrawals wait.
   Only replacements from during the session count: the table of hashes finds an older one for nearly every withdrawal, and none would ever overtake a first table.
@@ -85,17 +85,17 @@ It also sent each dead route again, so withdrawn routes stayed for a median of 1
 | `mac-moves`: p99; processor | 198 ms; 2.7 s | 150 ms; 2.1 s | 167 ms; 2.7 s |
 | a node's peak memory | 2,061 MiB | 2,057 MiB | 2,063 MiB |
 
-All three kept every promise, so 4833e38c did not show bug 1770 in that run. With 2,040 PEs and a death in the burst, p99 was 51 s, until those steps were shared: [bug 1911](bugs/bug-1911-death-in-a-vpn-burst.md).
+All three kept every promise, so 4833e38c did not show bug 1770 in that run. With 2,040 PEs and a death in the burst, p99 was 51 s, until those steps were shared: [bug 1911](bugs/export/bug-1911-death-in-a-vpn-burst.md).
 
 A slow client kept a withdrawn route for a median of 5.3 and 5.4 s, against 4.1 and 4.3 (the prototype, two runs each). The worst was about 8.5 s in both. With a refresh every 4 s it was 11.5 s against 6.6, and the table was right 11 s after the last move (one run each).
 While the rule is on, a change in a page with withdrawals does not overtake the backlog. A lagging peer pins up to three indexes of a range, not one.
 
 ## What it does not order
 
-- **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes, and its changed pages are too long for one step: [bug 1910](bugs/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
+- **A peer that is behind when a new configuration comes into force,** if that changes import, or reveals or edits its routes, and its changed pages are too long for one step: [bug 1910](bugs/export/bug-1910-no-order-under-a-new-policy.md). There, MACs with different lowest targets have lost what placement gave them.
 - **A replacement that the peer was not due when it arrived,** as it had no session or no such membership yet.
 - **A peer whose old values were shed,** or that is served by a node which skipped part of the log.
-- **A page that cannot go to the target,** as it has a quarantined path ([bug 1916](bugs/bug-1916-quarantined-path-at-the-target.md)), or an unproven change of targets under a new filter. A node that has just started also takes any older view to predate its rules.
+- **A page that cannot go to the target,** as it has a quarantined path ([bug 1916](bugs/containment/bug-1916-quarantined-path-at-the-target.md)), or an unproven change of targets under a new filter. A node that has just started also takes any older view to predate its rules.
 - **The log itself.** A VPN prefix's shard depends on its route distinguisher, so the withdrawal can be decided first. That showed in a failover. On overloaded cores a prompt client also had 100 gaps without one, in three of five runs of about 200,000 moves, and 500 in two runs with hand-overs.
   A trace of four of those five found withdrawals ahead of their replacements in the log each time. On quieter cores, five runs had no gap.
   [Sharding by the prefix alone](../experiments/vpn-shards-by-prefix.patch) had no gap in four runs with kills, which proves the cause. But it puts the default routes of all VRFs into one shard, and spreads each UPDATE over all shards.

@@ -626,7 +626,7 @@ mod tests {
         assert_eq!(names(&history), "n3n4");
     }
 
-    /// A limit: see journal/bugs/bug-347-moved-nodes-found-a-rival.md.
+    /// A limit: see journal/bugs/bootstrap/bug-347-moved-nodes-found-a-rival.md.
     #[test]
     #[should_panic = "bug 347"]
     fn even_if_no_text_that_is_kept_names_them() {

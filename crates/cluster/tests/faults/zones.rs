@@ -297,7 +297,7 @@ fn zones_30_ms_apart_lose_the_leaders_within_half_a_second() {
     cut_at_the_leaders_zone(30, &[(0, 1)]);
 }
 
-/// A known issue: see journal/bugs/bug-104-far-zones.md.
+/// A known issue: see journal/bugs/health/bug-104-far-zones.md.
 #[test]
 #[should_panic = "after half a second"]
 fn zones_100_ms_apart_lose_the_leaders_within_half_a_second() {

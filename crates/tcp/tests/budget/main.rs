@@ -348,7 +348,7 @@ fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_card() {
     check_blind_client(World::new(DEEP, |_| NEAR).in_card(), 0);
 }
 
-/// A limit while the speed is not declared: see journal/bugs/bug-86-blind-acks.md.
+/// A limit while the speed is not declared: see journal/bugs/flow/bug-86-blind-acks.md.
 #[test]
 #[should_panic(expected = "longest_queue")]
 fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link() {
@@ -396,7 +396,7 @@ fn nor_does_a_blind_client_that_hides_among_twenty() {
     assert!(world.longest_queue < ms(160));
 }
 
-/// A limit while the speed is not declared: see journal/bugs/bug-121-narrow-beyond-the-card.md.
+/// A limit while the speed is not declared: see journal/bugs/flow/bug-121-narrow-beyond-the-card.md.
 #[test]
 #[should_panic(expected = "longest_queue")]
 fn nor_do_honest_clients_in_a_card_that_is_narrower_still() {
@@ -563,7 +563,7 @@ fn so_it_does_in_a_card_with_far_clients_or_a_window_that_has_grown() {
     check_link_that_becomes_narrow(true);
 }
 
-/// A limit while the speed is not declared: see journal/bugs/bug-121-narrow-beyond-the-card.md.
+/// A limit while the speed is not declared: see journal/bugs/flow/bug-121-narrow-beyond-the-card.md.
 #[test]
 #[should_panic(expected = "longest_queue")]
 fn so_it_does_in_a_switch_with_far_clients_or_a_window_that_has_grown() {

@@ -543,7 +543,7 @@ fn a_flapper_puts_no_report_off_for_long() {
     assert!(longest_wait_beside(true) <= Duration::from_millis(60));
 }
 
-/// A known issue: see journal/bugs/bug-333-flappers-delay-hidden-withdrawals.md.
+/// A known issue: see journal/bugs/export/bug-333-flappers-delay-hidden-withdrawals.md.
 #[test]
 #[should_panic = "bug 333"]
 fn a_flapper_puts_no_report_off_at_all() {

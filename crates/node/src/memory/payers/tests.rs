@@ -384,7 +384,7 @@ fn nor_if_it_alone_withdraws_the_routes_with_the_copies_and_announces_them_again
     );
 }
 
-/// A known issue: see journal/bugs/bug-111-churning-feed-blamed.md.
+/// A known issue: see journal/bugs/memory/bug-111-churning-feed-blamed.md.
 #[test]
 #[should_panic = "bug 111"]
 fn nor_if_two_feeds_flap_the_very_routes_with_the_copies() {

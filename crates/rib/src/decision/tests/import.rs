@@ -266,7 +266,7 @@ fn nor_is_one_that_another_node_has_tried() {
     assert_eq!(import_after(&found), (1, Vec::new()));
 }
 
-/// A known issue: see journal/bugs/bug-47-long-import-policy.md.
+/// A known issue: see journal/bugs/containment/bug-47-long-import-policy.md.
 #[test]
 #[should_panic = "bug 47"]
 fn nor_if_sixty_thousand_other_paths_have_come_since() {

@@ -366,14 +366,14 @@ fn a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table() {
     assert_eq!([false, true].map(|it| burst_overtakes(5, it)), [true; 2]);
 }
 
-/// A known issue: see journal/bugs/bug-1300-new-routes-wait-for-a-slow-table.md.
+/// A known issue: see journal/bugs/export/bug-1300-new-routes-wait-for-a-slow-table.md.
 #[test]
 #[should_panic = "bug 1300"]
 fn a_scattered_burst_overtakes_a_slow_first_table() {
     assert!(burst_overtakes(20, false), "bug 1300");
 }
 
-/// A known issue: see journal/bugs/bug-1222-burst-waits-for-a-slow-refresh.md.
+/// A known issue: see journal/bugs/export/bug-1222-burst-waits-for-a-slow-refresh.md.
 #[test]
 #[should_panic = "bug 1222"]
 fn a_scattered_burst_overtakes_a_slow_refresh() {

@@ -223,7 +223,7 @@ fn bug_524_a_peer_that_needs_a_forgotten_block_is_closed_and_no_other() {
     }
 }
 
-/// A known issue: see journal/bugs/bug-524-vpls-withdrawal-lacks-its-block.md.
+/// A known issue: see journal/bugs/families/bug-524-vpls-withdrawal-lacks-its-block.md.
 #[test]
 #[should_panic = "bug 524"]
 fn a_peer_that_matches_whole_blocks_keeps_no_replaced_one_without_the_setting() {

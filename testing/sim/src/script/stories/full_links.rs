@@ -152,7 +152,7 @@ static RESTARTS_IN_A_FLOOD: LazyLock<Vec<String>> = LazyLock::new(|| {
     })
 });
 
-/// A limit while the speed is not known: see journal/bugs/bug-135-queue-taken-for-distance.md.
+/// A limit while the speed is not known: see journal/bugs/flow/bug-135-queue-taken-for-distance.md.
 #[test]
 #[should_panic = "bug 135"]
 fn a_restart_during_a_lasting_flood_on_slow_nics_takes_no_other_node_out() {

@@ -114,7 +114,7 @@ fn peers_that_have_backed_off_in_a_partition_keep_no_node_from_leaving() {
 }
 
 /// As when their machine is busy with a mass join.
-/// A known issue: see journal/bugs/bug-770-ingress-leaves-a-healthy-node.md.
+/// A known issue: see journal/bugs/ingress/bug-770-ingress-leaves-a-healthy-node.md.
 #[test]
 #[should_panic(expected = "bug 770")]
 fn clients_that_are_slow_to_acknowledge_move_no_ingress_address() {

@@ -327,7 +327,7 @@ fn an_owner_that_loses_one_flow_keeps_that_session_through_a_standby() {
 }
 
 /// The other nodes have room for its sessions. Its heartbeats stay prompt, so nothing moves them.
-/// A known issue: see journal/bugs/bug-81-narrow-card.md.
+/// A known issue: see journal/bugs/flow/bug-81-narrow-card.md.
 #[test]
 #[should_panic(expected = "routes still take")]
 fn one_slow_nic_does_not_keep_its_clients_behind() {
@@ -491,7 +491,7 @@ fn so_it_is_among_three_nodes_while_several_peers_pretend() {
 }
 
 /// A frame does not say which VIP it was sent to, so any of three nodes may be the faulty one.
-/// A known issue: see journal/bugs/bug-196-all-nodes-accused-at-once.md.
+/// A known issue: see journal/bugs/ingress/bug-196-all-nodes-accused-at-once.md.
 #[test]
 #[should_panic(expected = "lost its session")]
 fn a_peer_is_heard_although_its_nodes_vips_go_to_two_others_at_once() {

@@ -462,7 +462,7 @@ fn a_deaf_port_that_a_death_brings_into_use_is_found_within_the_agreed_hold_time
 }
 
 /// It looks like the peer of `a_peer_that_pretends_leaves_one_rack_a_steady_route`.
-/// A limit: see journal/bugs/bug-131-lone-peer-after-a-futile-trial.md.
+/// A limit: see journal/bugs/ingress/bug-131-lone-peer-after-a-futile-trial.md.
 #[test]
 #[should_panic(expected = "lost its session")]
 fn a_peer_that_has_had_two_racks_tried_is_helped_at_the_third() {
@@ -553,7 +553,7 @@ fn nor_when_both_go_deaf_later() {
 }
 
 /// If one peer could bring it back, one pretender could keep sending the others' packets to its fault.
-/// A known issue: see journal/bugs/bug-200-rack-without-one-ip-version.md.
+/// A known issue: see journal/bugs/ingress/bug-200-rack-without-one-ip-version.md.
 #[test]
 #[should_panic(expected = "lost its session")]
 fn nor_a_lone_peer_whose_flow_both_others_lose() {
@@ -666,7 +666,7 @@ fn a_rack_that_loses_ipv6_on_trial_does_not_announce_ipv4_again() {
 }
 
 /// Any of the three may be the faulty one, and those that have just come back are tried first.
-/// A limit: see journal/bugs/bug-131-lone-peer-after-a-futile-trial.md.
+/// A limit: see journal/bugs/ingress/bug-131-lone-peer-after-a-futile-trial.md.
 #[test]
 #[should_panic(expected = "lost its session")]
 fn so_is_one_whose_fault_begins_as_two_racks_come_back() {

@@ -75,7 +75,7 @@ fn nics_that_all_change_their_speed_together_cost_no_node_its_service() {
 
 /// The VIP's links carry the flood, and take each other's queue for distance. At one rate alone, any
 /// change of timing can let all runs pass by luck.
-/// A limit, as the peers fill the link: see journal/bugs/bug-135-queue-taken-for-distance.md.
+/// A limit, as the peers fill the link: see journal/bugs/flow/bug-135-queue-taken-for-distance.md.
 #[test]
 #[should_panic(expected = "was taken out of service")]
 fn a_lasting_flood_on_equal_nics_that_serve_the_peers_too_takes_no_node_out() {

@@ -199,7 +199,7 @@ fn a_long_copy_is_no_rest() {
     assert!(peak <= 92 * MIB, "{peak}");
 }
 
-/// A known issue: see journal/bugs/bug-205-work-passes-seven-eighths.md.
+/// A known issue: see journal/bugs/memory/bug-205-work-passes-seven-eighths.md.
 #[test]
 #[should_panic = "bug 205"]
 fn small_floods_do_not_add_up_between_rests() {
@@ -211,7 +211,7 @@ fn small_floods_do_not_add_up_between_rests() {
     assert!(peak <= 100 * MIB, "bug 205");
 }
 
-/// A known issue: see journal/bugs/bug-205-work-passes-seven-eighths.md.
+/// A known issue: see journal/bugs/memory/bug-205-work-passes-seven-eighths.md.
 #[test]
 #[should_panic = "bug 205"]
 fn growth_that_passes_for_churn_does_not_add_up_between_copies() {

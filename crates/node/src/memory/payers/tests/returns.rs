@@ -22,7 +22,7 @@ fn a_feed_may_return_time_after_time_while_a_sixteenth_stays_free() {
     (18..=23).for_each(|work_mib| assert_eq!(closed_for_returns(46, work_mib), []));
 }
 
-/// A known issue: see journal/bugs/bug-205-work-passes-seven-eighths.md.
+/// A known issue: see journal/bugs/memory/bug-205-work-passes-seven-eighths.md.
 #[test]
 #[should_panic = "bug 205"]
 fn a_feed_may_return_to_a_node_that_is_fuller_still() {
