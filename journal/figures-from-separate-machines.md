@@ -68,3 +68,12 @@ Afterwards all best paths were withdrawn, to show the losing ones. Links were 39
 
 P1 to P4 held, and only those nodes were deposed. The judge did not know of the cuts, so P5 was checked with
 `tcpdump`: each cut-off node sent its last segment within 1.4 s of the cut, and none until the heal.
+
+## Three sites, signed
+
+**The questions.**
+
+1. Does `apart-sites --signed` have a burst p99 under 250 ms, in turns with 4833e38c? Is its load slower, now that [one site decides all shards](shards-near-the-leader.md)?
+2. In `apart-carrier`, do twice the nodes carry 1.6 times the update groups and clients at a burst p99 of 250 ms?
+
+One machine cannot answer either: there a new node brings no processor, and a busy node borrows the others'.
