@@ -77,3 +77,77 @@ P1 to P4 held, and only those nodes were deposed. The judge did not know of the 
 2. In `apart-carrier`, do twice the nodes carry 1.6 times the update groups and clients at a burst p99 of 250 ms?
 
 One machine cannot answer either: there a new node brings no processor, and a busy node borrows the others'.
+
+**The answers.**
+
+1. **No.** Five runs had 278 to 1,936 ms, and four of 4833e38c had 475 to 950. No gain shows. The target assumes under one vCPU stolen, and every run had a node that lost 1.6 or more.
+   The load is faster, not slower: 7.5 to 12.2 s against 11.0 to 14.0, and in each of the four pairs.
+2. **Not shown.** With four cores, 3 nodes carried 48 groups and 6 carried 64, which is 1.33 times. Neither size's largest load was found.
+
+The checker passed all 22 runs, and no session was lost.
+
+### Method
+
+The program was c697e3df, built with LTO, and no node declared a `link_mbit`. Each node had 8 vCPUs, as had the sources with the checker. Up to eight machines of 4 had the clients.
+Sites were a round trip of 20 ms apart, and peers 2 ms from all. The MTU was 8950. Links were 580 to 1,513 Mbit/s (slowest 355), and clocks within 3.9 ms.
+
+*Stolen* is in vCPUs during the phase: the worst node, and after a slash the worst machine with peers.
+We drew 16 machines for nodes and kept choosing the quietest, which helped little: one that lost nothing in a probe lost 3 vCPUs a minute later.
+
+### `apart-sites`
+
+Six nodes and the whole table, in the order of the runs. Pairs share a seed, from 7101 to 7105. Set B replaced four of A's machines.
+
+| set | clients | program | load, s | stolen | join, s | trickle p99, ms | burst p50 | burst p99 | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 480 | 4833e38c | 12.7 | 2.4 | 17.4 | 115 | 127 | 759 | 2.5 / 1.4 |
+| | | c697e3df | 8.6 | 1.9 | 9.1 | 103 | 165 | **601** | 2.7 / 1.2 |
+| | | 4833e38c | 11.0 | 1.3 | 8.5 | 100 | 123 | 950 | 1.6 / 1.4 |
+| | | c697e3df | 8.6 | 1.3 | 14.6 | 246 | 576 | **1,936** | 3.6 / 1.2 |
+| B | 480 | c697e3df | 8.0 | 1.8 | 12.2 | 137 | 123 | **278** | 3.0 / 0.9 |
+| | | 4833e38c | 14.0 | 3.4 | 9.1 | 95 | 122 | 475 | 2.3 / 1.1 |
+| | | c697e3df | 7.5 | 0.2 | 22.3 | 120 | 110 | **1,335** | 1.7 / 2.4 |
+| B | 240 | c697e3df | 12.2 | 3.2 | 5.6 | 179 | 171 | **746** | 4.6 / 1.2 |
+| | | 4833e38c | 13.9 | 3.4 | 5.9 | 137 | 123 | 535 | 2.9 / 0.8 |
+
+Only the second run went on after its burst. It had 514 ms around a node's death and 396 around a site's, with 2.6 and 1.9 stolen, and `peel` showed the losing paths.
+
+- **480 clients fill this network.** A node sent about 100 MB/s, for which the tunnel's thread took up to 0.9 of a core. The busiest of our own threads took under 0.4.
+  The 1,335 ms came with a clients' machine that lost 2.4 of its 4 vCPUs, and read a seventh less than the others.
+- **The new program lost more to its hosts in every pair's burst,** so the pairs cannot rank the two. We do not know whether that is chance, or its further threads.
+- **The trickle's gain from placement does not show.** Its p50 was 79 to 119 ms, against 79 to 85.
+- **Three of the new program's five joins disturbed a healthy node,** and none of the old one's four. One node was taken out, and ingress failed over 2 and 4 times.
+  That also happened twice in a cold start below, and [to older programs](own-hardware.md#what-else-the-network-showed). The cause was not traced.
+
+### `apart-carrier`
+
+**This is far below the scenario's size.** It has 50,000 prefixes, 30,000 updates a second, and a trickle of 2 s, and ends after `burst`. So `death` and `return` have still not run on separate machines.
+A *group* is one policy and location with ten clients, of which two read at full speed. The scenario has 50 clients in each, whose bytes this network cannot carry.
+Each node was bound to two or four of its machine's vCPUs, which left others to the tunnel. With two, it does all routing on one thread. Each row is one run, with seeds from 7001 to 7005 and 7201 to 7203.
+
+| cores | nodes | groups | LTO | p50, ms | p99, ms | stolen | most that a node sent, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 3 | 48 | yes | 136 | **199** | 0.6 / 1.1 | 126 |
+| | 6 | 64 | yes | 141 | **237** | 1.0 / 1.5 | 130 |
+| | 3 | 12 | no | 97 | 133 | 0.6 / 1.7 | 49 |
+| | 3 | 24 | no | 101 | 137 | 0.4 / 1.6 | 65 |
+| | 6 | 24 | no | 158 | 456 | 2.3 / 0.6 | 65 |
+| | 6 | 24, and our time limit stopped three nodes as the run ended | no | 230 | 798 | 2.7 / 1.4 | 51 |
+| | 12 | 48 | no | 1,140 | 5,890 | 3.7 / 0.8 | 110 |
+| | 3 | 8, with 100,000 prefixes and as many updates a second | no | 696 | 1,994 | 2.3 / 0.3 | 62 |
+| 2 | 3 | 16 | yes | 391 | 2,458 | 2.6 / 1.2 | 47 |
+| | 3 | 16 | yes | 500 | 4,596 | 3.3 / 2.1 | 31 |
+| | 3 | 24 | no | 330 | 5,956 | 0.7 / 0.4 | 47 |
+| | 6 | 24 | yes | 109 | **159** | 1.9 / 0.5 | 61 |
+| | 6 | 36 | yes | 529 | 5,231 | 3.6 / 1.3 | 46 |
+
+With four cores the network binds first: the nodes used 2.0 to 2.6 of them. With two, six nodes carried 24 groups and three did not carry 16, but both runs with 16 had a starved node, so that is no ratio.
+Only the run with 3 nodes, 2 cores and 24 groups was clearly bound by a node: one thread took 0.98 of a core.
+
+### What this says about sizing
+
+- **Dedicated cores come before more nodes.** Of the 17 bursts over 250 ms, 16 had a node that lost 1.6 vCPUs or more. Six nodes on busy hosts carried less than three on quiet ones.
+- **Give a node at least four cores.** Three such nodes carried 48 groups and 480 clients at 30,000 updates a second, signed and in three sites. With two cores they failed at a third to a half of that.
+- **Twice the nodes do not halve a node's traffic.** Between nodes, a group cost 35 MB of the burst with three nodes and 53 with six. One node also sent 40 MB/s more than the others of six, and 80 more than the others of twelve.
+  We guess that it is the leader, which sends the log to each.
+- These runs say nothing of 2,500 clients, 20 million paths or 100,000 updates a second. That needs dedicated machines with links of 10 Gbit/s.

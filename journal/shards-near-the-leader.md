@@ -37,4 +37,4 @@ The first trial had six nodes in three sites 20 ms apart, 20 clients, 80,000 pat
 [At full size](signed-sites.md#placement-and-the-pool-together) the trickle gained the same 10 ms. The load was no slower, and the fullest node took 20 MiB more.
 **That site's death moves all shards to their standbys, and not a third.** At full size that cost nothing that showed: 380 to 493 ms around the death, against 495 to 535 with spread shards and the old senders.
 
-**Not measured:** separate machines, where two nodes cannot borrow the others' cores. A flood that is bound by deciding may take up to three times as long there.
+[On separate machines](figures-from-separate-machines.md#three-sites-signed), two nodes cannot borrow the others' cores. With 8 vCPUs each, a load was still faster than that of 4833e38c. Placement was not timed by itself there, and the trickle showed no gain.
