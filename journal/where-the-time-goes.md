@@ -17,7 +17,7 @@ The cause may be the watching, this machine, whose fixed work took 8% longer, or
 
 ## Beside the limit
 
-*Calm* is one run of each scenario at 65a3ef65, from [the baseline](../scripts/bench/scale-baseline.txt) of `make scale`. Latencies are p99.
+*Calm* is one run of each scenario at 65a3ef65, from the baseline that `make scale` then had. Latencies are p99.
 
 | scenario | phase | here | calm | limit | calm over limit | how the limit is counted |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,30 @@ The cause may be the watching, this machine, whose fixed work took 8% longer, or
 - With 16 nodes, `worker` does all routing. With five or six it applies decisions and exports, `worker-1` decides, `worker-2` replicates, and `worker-3+` run sessions.
   `sender` signs and sends frames, and `control` runs Raft. `mi_` is the allocator.
 - What the watching costs was not measured by itself. It is in *rest*, with the simulated peers.
+
+## After the factored encoder, the sender pool and shards in the leader's site
+
+These are single runs with LTO on a calm machine. `make scale` passed at 2fb687de, and that run is [its baseline](../scripts/bench/scale-baseline.txt) now. The other rows are of d4a9e4b2. Latencies are p99.
+
+| scenario | phase | figure | must | limit | the nodes' cores |
+| --- | --- | --- | --- | --- | --- |
+| `carrier`, which passed whole in 391 s, with 2,846 MiB a node | cold start: prompt clients; all | 21.9; 129 s | 25 s | 2.2 s, from a guess of 70 processor seconds | 10.0 |
+| | burst | **2,345 ms** | 150 ms | 6 cores | 15.4 |
+| | death; around it | **5,235; 4,956 ms** | 500 ms | | 15.9 |
+| | return; around it | **7,135;** 218 ms | 500 ms | | 14.3 |
+| signed sites | load; join | 5.7; 9.7 s | 6; 14 s | 0.3; 5.3 s | |
+| | trickle; burst; site-lost | 88; 131; 406 ms | 90; 250; 450 ms | 80; 80; 130 ms, at four round trips | |
+| `kestrel` | load; withdraw; announce | **4.5; 5.2; 4.2 s** | 3.5; 3.8; 2.8 s | 0.3; 1.7; 1.0 s | |
+| | burst | **26 ms** | 22 ms | 11 ms | |
+| `kestrel --nodes 5` | load; withdraw; announce | **2.7; 3.4; 3.1 s** | 2.0; 3.0; 2.3 s | | 10.2; 14.8; 14.0 |
+| | burst | **16.4 ms** | 16 ms on 12 cores | 12 ms on 7 | **17.2** |
+| `kestrel-kill`; with five nodes | around a follower's and the leader's death | 36, 65; 77, 53 ms | 100 ms | | |
+| `services` | connect | 11.8 s | 12 s | 1.4 s | |
+| | burst; mass-withdraw; a node | **55; 143 ms; 1,735 MiB** | 40; 100 ms; 1,638 MiB | 12 ms | |
+| `kestrel-bystander`, which our limit of 200 s cut off | reset; join; reimport | 74; 74; **145 ms** | 100 ms | | |
+
+In `carrier`'s bursts the nodes use half of the machine, while changes take seconds. Smaller runs blame one thread: [the Loc-RIB cannot be written during export's steps](factored-encoder.md), which fill most of that thread.
+`time_spent.py` was not run on this code, so there are no new shares or tails.
 
 ## After placement, export debt and the declared rate
 
