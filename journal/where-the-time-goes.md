@@ -67,8 +67,40 @@ These are single runs with LTO on a calm machine. `make scale` passed at 2fb687d
 | | burst; mass-withdraw; a node | **55; 143 ms; 1,735 MiB** | 40; 100 ms; 1,638 MiB | 12 ms | |
 | `kestrel-bystander`, which our limit of 200 s cut off | reset; join; reimport | 74; 74; **145 ms** | 100 ms | | |
 
-In `carrier`'s bursts the nodes use half of the machine, while changes take seconds. Smaller runs blame one thread: [the Loc-RIB cannot be written during export's steps](factored-encoder.md), which fill most of that thread.
-`time_spent.py` was not run on this code, so there are no new shares or tails.
+The next tables are of f8813e29, on a machine whose host took three or four cores. The other scenarios' shares were not measured again.
+
+**In the burst no thread is full.** The first worker runs for 40% of the time, waits for its encoders or a lock for 18%, and stands in the run queue for 17%. Seven cores idle.
+All nodes end within 0.5 s of each other, so there is no tail. The stages wait for one another, chiefly as [the Loc-RIB cannot be written during export's steps](factored-encoder.md). So change that coordination first.
+The cold start's last 110 s are the slow clients' reading.
+
+### `carrier --until burst`, seed 691: passed, with 619 s stolen in 251 s on 32 cores
+
+| phase | time, or p50 / p99 | `limit` | input taken, s | half / 90% / last node, s | nodes' cpu s | cores: nodes / rest / idle / stolen | GB: to peers / between nodes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold-start | 138.47 s |  | 30.99 | 136.23 / 137.55 / 138.47 | 1409 | 10.2 / 4.5 / 14.4 / 2.8 | 121.3 / 66.77 |
+| burst | 206.5 / 1843.2 ms |  | 16.53 | 21.80 / 22.06 / 22.21 | 331 | 14.4 / 6.4 / 7.2 / 4.0 | 25.4 / 7.03 |
+
+| phase | threads, % of their time | user | peers' kernel | to peers | sockets | disk | kernel | run queue | poll | futex | pause | disk, other | uncounted | busiest ran | awake by tenth |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold-start | worker ×6 | 27 | 0 | 0 | 0 | 0 | 3 | 9 | 48 | 11 | 0 | 0 | 1 | 33 | `1566663100` |
+| cold-start | worker-2 ×6 | 18 | 0 | 0 | 8 | 0 | 7 | 15 | 44 | 0 | 0 | 0 | 7 | 35 | `2677874210` |
+| cold-start | worker-3+ ×18 | 11 | 2 | 2 | 0 | 0 | 2 | 12 | 66 | 0 | 0 | 0 | 5 | 25 | `3354431100` |
+| burst | worker ×6 | 38 | 0 | 0 | 0 | 0 | 2 | 17 | 20 | 18 | 0 | 0 | 4 | 50 | `7777766420` |
+| burst | worker-1 ×6 | 20 | 0 | 0 | 2 | 0 | 3 | 24 | 37 | 7 | 0 | 0 | 7 | 27 | `7666665200` |
+| burst | worker-2 ×6 | 15 | 1 | 0 | 8 | 0 | 6 | 30 | 27 | 0 | 0 | 0 | 14 | 30 | `7777766412` |
+| burst | worker-3+ ×18 | 15 | 3 | 2 | 0 | 0 | 2 | 24 | 45 | 0 | 0 | 0 | 8 | 31 | `5656665300` |
+| burst | control ×6 | 4 | 0 | 0 | 3 | 0 | 2 | 7 | 77 | 0 | 0 | 0 | 7 | 19 | `2211111000` |
+| burst | encoder ×30 | 10 | 0 | 0 | 0 | 0 | 1 | 27 | 0 | 62 | 0 | 0 | 0 | 22 | `3555555200` |
+
+| phase | last node (median) | sessions | MB sent | k routes in | busiest thread ran, % | queued, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold-start | n4 | 436 (430) | 20991 (20074) | 4720 (3280) | 35 (34) | 15 (15) |
+| burst | n1 | 426 (430) | 4203 (4195) | 186 (186) | 38 (39) | 17 (17) |
+
+| phase | % of the nodes' user time |
+| --- | --- |
+| cold-start | `rib::export` 20, `core` 14, `mi_` 9, `memmove` 8, `node::sessions` 7, `alloc` 4, `other` 4, `rib::decision` 4 |
+| burst | `rib::export` 24, `node::sessions` 9, `mi_` 8, `core` 8, `rib::loc_rib` 5, `alloc` 5, `memmove` 5, `rib::decision` 4 |
 
 ## After placement, export debt and the declared rate
 

@@ -117,20 +117,20 @@ def faults(cloud):
     cloud.await_move(first)
     time.sleep(DELAY_S)
     yield "a death"
-    second = cloud.target
     cloud.route(first)
     cloud.await_move(first)
     yield "a dead node's late request"
     cloud.restart(first)
     time.sleep(DELAY_S + 1)
-    assert cloud.target == second, "a restart has moved the route"
+    # The silence may have begun an ingress failover, which moves the route between the other two.
+    assert cloud.target != first, "a restarted node has taken the route back"
+    second = cloud.target
     cloud.old.signal(signal.SIGSTOP, second)
     cloud.await_move(second)
-    third = cloud.target
     cloud.old.signal(signal.SIGCONT, second)
     cloud.old.settle()
     time.sleep(DELAY_S + 1)
-    assert cloud.target == third, "a node that woke has taken the route back"
+    assert cloud.target != second, "a node that woke has taken the route back"
     yield "a pause"
 
 
