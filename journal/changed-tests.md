@@ -548,6 +548,6 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | `a_keys_paths_are_counted_as_they_come_and_go` | It requires a stored count only for the path ids in the tree. The first four lie in a hash table. | None |
 | The planted bugs `pass-before-it-is-held`, `pass-overtakes-keepalive`, `share-across-locations`, `share-whatever-was-held`, `trust-unsigned` and `no-open-after-takeover` | The same bugs on moved lines. The last has a second hunk, as the delayed OPEN would hide it. | None was run again in the simulator. The two of sharing fail `form_classes.rs`. |
 | `history_agrees_with_bird.py` | After a hand-over the history must have just the next change, and no longer the copy's announcement before it (bug 2424). | None |
-| `hook_steers_in_a_cloud.py faults` (new) | In one run of 20, the route went to the third node just after the late request, probably by an ingress failover. The case had demanded that it stay. It now demands that the restarted node, and the one that woke, not take it. It takes over 30 s, so `make test` runs the row `upgrade` in its place. | READER |
+| `hook_steers_in_a_cloud.py faults` (new) | In one run of 20, the route went to the third node just after the late request, probably by an ingress failover. The case had demanded that it stay. It now demands that the restarted node, and the one that woke, not take it. It takes over 30 s, so `make test` runs the row `upgrade` in its place. | Sound: a repeated late request gave that failover three times of three. **Slightly weaker,** as it misses a move between the other two nodes, which nothing forbids. |
 | `scenarios/carrier.toml` | Its time limit is 600 s, not 280, in which it could not end. | **Looser,** and an estimate |
 | Many others | Only new arguments, fields and set-up. | None |

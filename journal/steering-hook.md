@@ -38,4 +38,5 @@ A hand-over does not try the new nodes' hooks. If the target dies and the next o
 
 A hand-over does not try the new nodes' hooks. If the next node's hook succeeds without effect after a death, the route moves on only after 9 s, which ended one of five sessions.
 A node whose hook fails is shown as one that its doors' packets do not reach, and only its log names the hook.
+An ingress failover can blame the new target for a silence during a move, as only BFD waits for that.
 The simulator has no hook. A network that lets only the route's target send from the service address cannot work, as owners send directly.
