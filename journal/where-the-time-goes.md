@@ -67,6 +67,20 @@ These are single runs with LTO on a calm machine. `make scale` passed at 2fb687d
 | | burst; mass-withdraw; a node | **55; 143 ms; 1,735 MiB** | 40; 100 ms; 1,638 MiB | 12 ms | |
 | `kestrel-bystander`, which our limit of 200 s cut off | reset; join; reimport | 74; 74; **145 ms** | 100 ms | | |
 
+Two of those also ran in three turns with 2ac45ee2, on a calm machine. Each cell has all three runs.
+
+| scenario | phase | 2ac45ee2 | f8813e29 |
+| --- | --- | --- | --- |
+| signed sites | load, s | 7.9, 8.0, 7.9 | 5.7, 5.6, 5.5 |
+| | join, s | 14.5, 14.2, 14.0 | 10.5, 11.3, 11.4 |
+| | trickle, ms | 101, 100, 100 | 89, 89, 89 |
+| | burst, ms | 443, 338, 353 | 155, 145, 157 |
+| | site-lost, ms | 518, 541, 545 | 412, 415, 421 |
+| `services` | connect, s | 16.0, 16.6, 18.1 | **12.1, 13.0, 12.8** |
+| | burst, ms | 62, 64, 72 | **58, 59, 56** |
+| | mass-withdraw, ms | 285, 246, 256 | **138, 152, 193** |
+| | a node, MiB | 2,113, 2,130, 2,210 | **1,739, 1,745, 1,725** |
+
 The next tables are of f8813e29, on a machine whose host took three or four cores. The other scenarios' shares were not measured again.
 
 **In the burst no thread is full.** The first worker runs for 40% of the time, waits for its encoders or a lock for 18%, and stands in the run queue for 17%. Seven cores idle.
