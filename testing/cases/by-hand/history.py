@@ -129,7 +129,8 @@ def render(rules):
         terms += [(in_class(it["tag"] % 4), f'add_community = ["65000:{2000 + it["tag"]}"]')] * bool(it["tag"])
         text += policy(f"to-{name}", terms)
     for name, it in rules["imports"].items():
-        terms = [(f'community = ["64999:{n}"]', reject) for n in range(SLOW)]
+        # No index of terms looks under `not`, so each route is tried against all.
+        terms = [(f'not.not.community = ["64999:{n}"]', reject) for n in range(SLOW)]
         terms += [] if it["reject"] is None else [(in_class(it["reject"]), reject)]
         terms += [(in_class(it["pref"][0]), f"local_pref = {it['pref'][1]}")] if it["pref"] else []
         terms += [] if it["hide"] is None else [(in_class(it["hide"]), 'add_community = ["no-export"]')]

@@ -12,7 +12,8 @@ def check(lab):
     for n in range(ROUTES):
         source.send(source.announcement([route(V4, f"16.{n >> 8}.{n & 255}.0/24")], attribute(0xC0, 8, struct.pack("!HH", 7, n))))
     assert wait_for(lambda: len(client.table) == ROUTES, 120)
-    policy = "".join(f'{{ match.community = ["8:{n}"], then.med = 1 }},\n' for n in range(TERMS))
+    # No index of terms looks under `not`, so each route is tried against all.
+    policy = "".join(f'{{ match.not.not.community = ["8:{n}"], then.med = 1 }},\n' for n in range(TERMS))
     policy = f'\n[policy.slow]\ndefault = "accept"\nterm = [{policy}]\n'
     file = edited(lab, lambda it: it.replace("[group.clients]", '[group.clients]\nexport = "slow"') + policy)
     for words in "peer disable 198.19.0.9", "config rollback --dry-run 1", None:

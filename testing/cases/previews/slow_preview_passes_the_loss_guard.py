@@ -14,7 +14,8 @@ def check(lab):
     assert wait_for(lambda: len(client.table) == ROUTES, 120)
 
     def tried(verb, terms):
-        policy = "".join(f'{{ match.community = ["8:{n}"], then.med = 1 }},\n' for n in range(terms))
+        # No index of terms looks under `not`, so each route is tried against all.
+        policy = "".join(f'{{ match.not.not.community = ["8:{n}"], then.med = 1 }},\n' for n in range(terms))
         policy = f'\n[policy.slow]\ndefault = "accept"\nterm = [{policy}]\n'
         file = edited(lab, lambda it: it.replace("[group.clients]", '[group.clients]\nexport = "slow"') + policy)
         began, options = time.monotonic(), ["--allow-loss=10"] * (verb == "apply")
