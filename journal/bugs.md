@@ -3,7 +3,7 @@
 Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest up to 881 were found while mending these.
 Bugs 900 to 1130 were found at 2595a5b0, those up to 1710 by testers of their fixes, and later ones at 4833e38c or since.
 Each file says how the bug showed, its cause, its fix, its test and its cost, and what a second reader tried against the fix. Some fixes were only read.
-[The cases](../testing/cases) reproduce them on real processes, and [the known issues](../README.md#known-issues) describe the open ones.
+[The cases](../testing/cases) reproduce them on real processes, and [the known issues](../docs/known-issues.md) describe the open ones.
 
 | bug | | |
 | --- | --- | --- |
@@ -87,12 +87,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 78 | [peers numbered 251 apart all shared one node](bugs/ingress/bug-78-peers-251-apart.md) | mended |
 | 79 | [distant zones looked slow while they were first measured](bugs/health/bug-79-far-zones-called-slow.md) | mended |
 | 80 | [pacing's collapse, and credit that is earned for nothing](bugs/containment/bug-80-credit.md) | **open in part** |
-| 81 | [a node with a narrow card keeps its clients behind](bugs/flow/bug-81-narrow-card.md) | a [limit](../docs/guarantees.md#limits) |
+| 81 | [a node with a narrow card keeps its clients behind](bugs/flow/bug-81-narrow-card.md) | a [limit](../docs/known-issues.md#limits) |
 | 82 | [`config rollback` undid the rollback of the timer](bugs/changes/bug-82-rollback-after-the-timer.md) | mended |
 | 83 | [the first burst on a narrow card deposed the leader](bugs/flow/bug-83-first-burst.md) | mended |
 | 84 | [enough small floods could keep a takeover waiting for room in the feed](bugs/flow/bug-84-feed-that-stays-full.md) | mended |
 | 85 | [a standby parsed the rest of a restarted peer's input in one step](bugs/deciding/bug-85-unsliced-inheritance.md) | mended |
-| 86 | [a peer that acknowledges blindly takes a link beyond the node's card](bugs/flow/bug-86-blind-acks.md) | a [limit](../docs/guarantees.md#limits) without the link's true speed |
+| 86 | [a peer that acknowledges blindly takes a link beyond the node's card](bugs/flow/bug-86-blind-acks.md) | a [limit](../docs/known-issues.md#limits) without the link's true speed |
 | 87 | [a takeover around a closing pass repeated announcements](bugs/export/bug-87-repeats-after-a-takeover.md) | mended |
 | 88 | [a recovery stopped half-way](bugs/changes/bug-88-recover-half-way.md) | mended |
 | 89 | [`show route --to` showed what no peer was sent](bugs/answers/bug-89-listing-during-a-change-of-policy.md) | mended |
@@ -127,7 +127,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 118 | [an endless loop has a starved node taken out](bugs/containment/bug-118-loop-on-a-starved-node.md) | **open** |
 | 119 | [after a move, a peer that reopened its window was sent nothing](bugs/sessions/bug-119-window-reopened-after-a-move.md) | mended |
 | 120 | [a flood with the right sequence numbers stopped other flooded sessions' packets](bugs/ingress/bug-120-flood-with-known-numbers.md) | mended |
-| 121 | [a link that becomes narrow beyond the card queues for over a second](bugs/flow/bug-121-narrow-beyond-the-card.md) | a [limit](../docs/guarantees.md#limits) |
+| 121 | [a link that becomes narrow beyond the card queues for over a second](bugs/flow/bug-121-narrow-beyond-the-card.md) | a [limit](../docs/known-issues.md#limits) |
 | 122 | [`cluster stop` left slow clients to their hold timers](bugs/maintenance/bug-122-stop-with-slow-clients.md) | mended |
 | 123 | [two changes of export policy have a stalled client closed](bugs/changes/bug-123-two-changes-across-a-gap.md) | mended |
 | 124 | [a takeover after a change of export policy sends a table again](bugs/deciding/bug-124-takeover-after-a-change.md) | mended |
@@ -141,7 +141,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 132 | [a takeover after a change of policy can still repeat routes](bugs/deciding/bug-132-no-copy-saw-the-change.md) | mended |
 | 133 | [a stalled client with a deferred withdrawal was closed when it read on](bugs/export/bug-133-deferred-across-a-gap.md) | mended |
 | 134 | [a slow copy was begun again for as long as a flood lasted](bugs/flow/bug-134-slow-copy-begun-again.md) | mended |
-| 135 | [a lasting flood on narrow cards takes a healthy node out](bugs/flow/bug-135-queue-taken-for-distance.md) | a [limit](../docs/guarantees.md#limits) |
+| 135 | [a lasting flood on narrow cards takes a healthy node out](bugs/flow/bug-135-queue-taken-for-distance.md) | a [limit](../docs/known-issues.md#limits) |
 | 136 | [among starved nodes a dead one stayed in service for seconds](bugs/health/bug-136-dead-among-starved.md) | **open in part** |
 | 137 | [a shard's new owner withdrew a route one barrier too early](bugs/deciding/bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bugs/export/bug-138-two-routes-of-one-class.md) | mended |
@@ -339,7 +339,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 330 | [the limit of 4,096 paths to a route is applied only at 4,608](bugs/memory/bug-330-crowded-route-passes-its-limit.md) | mended |
 | 331 | [each change of leader begins the 10 s for lost sessions anew, and all withdrawals wait meanwhile](bugs/health/bug-331-new-leader-restarts-the-ten-seconds.md) | mended |
 | 332 | [a minority began a table that was asked for after the cut](bugs/export/bug-332-minority-answers-a-refresh.md) | mended |
-| 333 | [beside flappers, a hidden withdrawal takes longer than 30 ms](bugs/export/bug-333-flappers-delay-hidden-withdrawals.md) | a [limit](../docs/guarantees.md#limits) |
+| 333 | [beside flappers, a hidden withdrawal takes longer than 30 ms](bugs/export/bug-333-flappers-delay-hidden-withdrawals.md) | a [limit](../docs/known-issues.md#limits) |
 | 334 | [an accepted AS-path filter let one peer end every session, and took nodes past their budget](bugs/answers/bug-334-general-search-takes-nodes-out.md) | mended |
 | 335 | [a filtered peer that joined during a load was sent withdrawals of prefixes that it never held](bugs/export/bug-335-joining-peer-gets-withdrawals.md) | mended |
 | 336 | [a peer that is slowed for its markers is then closed for the burst that the slowing made](bugs/memory/bug-336-slowed-peer-is-closed.md) | mended |

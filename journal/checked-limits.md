@@ -3,7 +3,7 @@
 Studies of 4833e38c argued that some known issues can never be fixed, or need not be. A second reader tried to refute each argument from the code, the bug's page and the RFCs, and ran only the case of bug 456.
 The RFCs' sentences were checked against quotations, and what other routers do is the studies' measurement, one run each.
 
-An issue became [a limit](../docs/guarantees.md#limits) only if both of these hold. Its case stays, as an expected failure.
+An issue became [a limit](../docs/known-issues.md#limits) only if both of these hold. Its case stays, as an expected failure.
 
 1. No reflector could tell the two situations apart, or a single reflector does the same.
 2. P1 to P5, as the customer worded them, are not narrowed.

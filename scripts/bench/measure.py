@@ -15,7 +15,7 @@ from pathlib import Path
 import render
 import results
 from results import ROOT, TURNS, Record
-from rows import COMPARED, EARLIER, OTHERS, ROWS, TABLES, TIME, UPGRADE, UPGRADE_FROM
+from rows import COMPARED, EARLIER, FIRST, FIRST_LAB, OTHERS, ROWS, TABLES, TENTH, TIME, UPGRADE, UPGRADE_FROM
 
 WORK = ROOT / "target/bench"
 CUT_OFF_S, OTHERS_CUT_OFF_S = 900, 150
@@ -48,8 +48,7 @@ def lab_command(run: Record) -> list[str]:
     name, *options = run.scenario.split()
     lab = program = ROOT
     if run.program in EARLIER:
-        # 0.1 fails the present lab's check for needless withdrawals. Its own lab drives both versions.
-        lab, program = WORK / EARLIER["0.1"], WORK / run.commit
+        lab, program = WORK / FIRST_LAB if run.program == FIRST else ROOT, WORK / run.commit
     elif run.program != "stratus":
         options += ["--target", run.program]
     elif name == UPGRADE:
@@ -119,7 +118,7 @@ def plan(sets: list[str]) -> list[tuple[str, str, int]]:
         for turn in range(TURNS)
         for scenario in scenarios
         for program in ["stratus", *COMPARED.get(scenario, [])]
-        if turn == 0 or program not in OTHERS
+        if turn == 0 or program not in OTHERS or scenario == TENTH
     ]
 
 
@@ -134,6 +133,8 @@ def main() -> int:
     WORK.mkdir(parents=True, exist_ok=True)
     for name in EARLIER.keys() & {program for _, program, _ in runs}:
         build_earlier(EARLIER[name])
+    if any(program == FIRST for _, program, _ in runs):
+        build_earlier(FIRST_LAB)
     if any(scenario == UPGRADE for scenario, _, _ in runs):
         build_earlier(UPGRADE_FROM)
     deadline = time.monotonic() + 60 * args.minutes

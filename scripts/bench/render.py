@@ -8,10 +8,10 @@ from statistics import median
 
 import results
 from results import ROOT, Record
-from rows import COMPARED, MEMORY, OTHERS, ROWS, TABLES, Figure, Row
+from rows import COMPARED, MEMORY, OTHERS, ROWS, TABLES, TENTH, Figure, Row
 
 UNITS = {"s": " s", "ms": " ms", "mib": " MiB", "cores": " cores", "percent": "%", "packing": "×"}
-NAMES = {"stratus": "this version", "limit": "`limit`", "frr": "FRR", "bird": "BIRD"}
+NAMES = {"stratus": "Stratus", "limit": "`limit`", "frr": "FRR", "bird": "BIRD"}
 # A run's number, or why it has none.
 Outcome = float | str
 
@@ -76,13 +76,14 @@ def table(heads: list[str], lines: Iterable[list[str]]) -> str:
 
 
 def against_targets(records: list[Record], rows: list[Row]) -> str:
-    def line(row: Row) -> list[str]:
+    def line(row: Row, above: Row | None) -> list[str]:
         values = outcomes(records, row)
-        source = f"`{row.scenario}` {row.phase}".strip()
-        bounds = [amount(row, row.target), judged(row, values), amount(row, row.roofline)]
-        return [row.what, source, listed(row, values), *bounds]
+        scenario = "" if above and above.scenario == row.scenario else f"`{row.scenario}`"
+        target = ", ".join(filter(None, [amount(row, row.target), judged(row, values)]))
+        return [row.what, f"{scenario} {row.phase}".strip(), listed(row, values), target, amount(row, row.roofline)]
 
-    return table(["case", "scenario and phase", "each run", "target", "result", "roofline"], map(line, rows))
+    lines = map(line, rows, [None, *rows])
+    return table(["case", "scenario and phase", "each run", "target", "roofline"], lines)
 
 
 def summary(row: Row, values: list[Outcome]) -> str:
@@ -92,20 +93,23 @@ def summary(row: Row, values: list[Outcome]) -> str:
     return f"{amount(row, median(measured))} (worst {digits(max(measured))})"
 
 
-def comparison(records: list[Record]) -> str:
-    programs = ["stratus", *COMPARED["kestrel"]]
-
+def side_by_side(records: list[Record], programs: list[str], rows: dict[str, Row]) -> str:
     def cell(row: Row, program: str) -> str:
         values = outcomes(records, row, program)
         # `limit` runs no node, so the lab reports no memory for it.
         return summary(row, values) if any(values) else ""
 
-    lines = (
-        [f"`{row.scenario}` {row.phase or 'memory'}", *(cell(row, program) for program in programs)]
+    lines = ([name, *(cell(row, program) for program in programs)] for name, row in rows.items())
+    return table(["case", *(NAMES.get(it, it) for it in programs)], lines)
+
+
+def comparison(records: list[Record]) -> str:
+    rows = {
+        ("a tenth: " if row.scenario == TENTH else "") + (row.phase or "memory"): row
         for row in ROWS
         if row.scenario in COMPARED and row.field != "packing"
-    )
-    return table(["scenario and phase", *(NAMES.get(it, it) for it in programs)], lines)
+    }
+    return side_by_side(records, ["stratus", *COMPARED["kestrel"]], rows)
 
 
 def commits(records: list[Record]) -> str:
@@ -117,8 +121,7 @@ def commits(records: list[Record]) -> str:
 
 
 def headline(records: list[Record]) -> str:
-    lines = ([row.headline, summary(row, outcomes(records, row))] for row in ROWS if row.headline)
-    return table(["Case", "Result"], lines)
+    return side_by_side(records, ["stratus", *OTHERS], {row.headline: row for row in ROWS if row.headline})
 
 
 def fill(page: Path, blocks: dict[str, str]) -> None:

@@ -35,46 +35,49 @@ class Row:
 TIME, P99, FAULT, BYSTANDER = "converged_s", "p99_ms", "fault_p99_ms", "bystander_p99_ms"
 PAUSE, MOVED, CORES, MEMORY = "longest_pause_s", "sessions_moved_percent", "busy_cores", "peak_mib"
 SIGNED, FIVE, KILL_FIVE = "kestrel --signed", "kestrel --nodes 5", "kestrel-kill --nodes 5"
+SITES, ONE_POLICY = "kestrel-sites --signed --nodes 6", "carrier --clients 100 --policies 1 --until cold-start"
+# Other reflectors finish this one.
+TENTH = "kestrel --nodes 5 --clients 120 --prefixes 110000"
 
-# journal/figures-of-0.2.md says where each roofline comes from.
+# journal/figures-of-0.2.md and journal/where-the-time-goes.md say where each roofline comes from.
 TABLES = {
     "main": [
-        Row("4M paths in", "kestrel", "load", TIME, 4, headline="4M paths loaded"),
-        Row("full table to all clients", "kestrel", "join", TIME, 2.5, headline="Full table to all clients"),
+        Row("4M paths in", "kestrel", "load", TIME, 3.5, 0.3, headline="4M paths loaded"),
+        Row("table to all clients", "kestrel", "join", TIME, 2.5, 1.4, headline="Table to 1,200 clients"),
         Row("its bytes, over perfect packing", "kestrel", "join", "packing", 1.1),
-        Row("skewed burst, p99", "kestrel", "burst", P99, 22, 11, headline="p99 in a burst"),
-        Row("even burst, p99", "kestrel", "burst-wide", P99, 22, 11),
-        Row("900,000 prefixes withdrawn", "kestrel", "withdraw", TIME, 3.5, 1.6,
-            headline="900,000 prefixes withdrawn"),
+        Row("skewed burst", "kestrel", "burst", P99, 22, 11, headline="p99 in a burst"),
+        Row("even burst", "kestrel", "burst-wide", P99, 22, 11),
+        Row("900,000 prefixes withdrawn", "kestrel", "withdraw", TIME, 3.8, 1.7),
         Row("and announced again", "kestrel", "announce", TIME, 2.8, 1),
-        Row("a node's peak memory", "kestrel", "", MEMORY, 500),
-        Row("two such flaps, back to back", "kestrel-flap", "back-to-back", TIME, 12),
-        Row("skewed burst on 5 nodes, p99", FIVE, "burst", P99, 16, 12),
-        Row("its processor use, all nodes", FIVE, "burst", CORES, 12, 7),
-        Row("the same when every client sends routes, p99", "kestrel-talking", "burst", P99, 20, 12),
-        Row("that p99 after faults, over before", "kestrel-talking", "burst-after-faults", P99, 1.25,
-            over=Figure("kestrel-talking", "burst", P99)),
+        Row("a node's memory", "kestrel", "", MEMORY, 500),
+        Row("two such flaps", "kestrel-flap", "back-to-back", TIME, 12),
+        Row("5 nodes: 4M paths in", FIVE, "load", TIME, 2),
+        Row("withdrawn", FIVE, "withdraw", TIME, 3),
+        Row("announced", FIVE, "announce", TIME, 2.3),
+        Row("skewed burst", FIVE, "burst", P99, 16, 12),
+        Row("its processor use", FIVE, "burst", CORES, 12, 7),
+        Row("when every client sends routes", "kestrel-talking", "burst", P99, 20, 12),
     ],
     "kill": [
         Row("a node", "kestrel-kill", "burst", FAULT, 100, headline="p99 around a node's death"),
         Row("the leader", "kestrel-kill", "burst-leader", FAULT, 100),
         Row("a node of 5", KILL_FIVE, "burst", FAULT, 100),
         Row("the leader of 5", KILL_FIVE, "burst-leader", FAULT, 100),
-        Row("the node with the busiest upstream", "kestrel-worst", "burst-source", FAULT, 150),
-        Row("the node with the only ingress address", "kestrel-worst", "burst-door", FAULT, 150),
-        Row("a node during table transfers: time added", "kestrel-midtable", "transfer", TIME, 3,
+        Row("the busiest upstream's node", "kestrel-worst", "burst-source", FAULT, 100),
+        Row("the only ingress node", "kestrel-worst", "burst-door", FAULT, 100),
+        Row("time added to table transfers", "kestrel-midtable", "transfer", TIME, 3,
             minus=Figure("kestrel-midtable", "transfer-calm", TIME)),
-        Row("a node that receives 80 full tables over 40 s: all in", "eighty-feeds", "transfer", TIME),
     ],
     "sites": [
-        Row("three sites: 4M paths in", "kestrel-sites", "load", TIME, 10),
-        Row("200 updates a second, p99", "kestrel-sites", "trickle", P99, 120, 90),
-        Row("skewed burst, p99", "kestrel-sites", "burst", P99, 250, 90,
-            headline="p99 in a burst, three sites 20 ms apart"),
-        Row("p99 around the loss of a site", "kestrel-sites", "site-lost", FAULT, 600),
-        Row("TCP-MD5: full table to all clients", SIGNED, "join", TIME, 15),
-        Row("skewed burst, p99", SIGNED, "burst", P99, 100, headline="p99 in a burst, TCP-MD5 on every session"),
-        Row("even burst, p99", SIGNED, "burst-wide", P99, 100, headline="The same, spread evenly over all prefixes"),
+        Row("4M paths in", SITES, "load", TIME, 6),
+        Row("table to all clients", SITES, "join", TIME, 14, 5.3),
+        Row("200 updates a second", SITES, "trickle", P99, 90, 80),
+        Row("burst", SITES, "burst", P99, 250, 80, headline="p99 in a burst, in three sites with TCP-MD5"),
+        Row("around a site's loss", SITES, "site-lost", FAULT, 450, 130),
+        Row("300 clients, stalling threads", "kestrel-stalls --signed", "burst", P99, 400),
+        Row("one site, 16 nodes", SIGNED, "burst", P99, 100),
+        Row("the same, even", SIGNED, "burst-wide", P99, 200),
+        Row("unsigned, a join on 200 Mbit/s", "narrow", "join-in-churn", P99, 200),
     ],
     "bystander": [
         Row("900,000 prefixes withdrawn", "kestrel-bystander", "withdraw", BYSTANDER, 100),
@@ -83,61 +86,76 @@ TABLES = {
         Row("all clients connect", "kestrel-bystander", "join", BYSTANDER, 100),
         Row("an import policy changes", "kestrel-bystander", "reimport", BYSTANDER, 100),
         Row("a peer floods", "kestrel-bystander", "noisy", BYSTANDER, 100),
-        Row("5% of clients stall: a burst's p99, over that without them", "kestrel-slow", "burst-slow", P99,
+        Row("a burst beside 5% stalled clients, over one without", "kestrel-slow", "burst-slow", P99,
             over=Figure("kestrel-slow", "burst", P99)),
-        Row("a node's peak memory with them", "kestrel-slow", "", MEMORY),
     ],
-    "operations": [
-        Row("upgrade: a session's longest pause", "kestrel-upgrade", "upgrade", PAUSE, 1,
-            headline="Longest pause in an upgrade"),
-        Row("its rollback", "kestrel-upgrade", "back", PAUSE, 1),
-        Row("rolling restart: longest pause", "kestrel-rolling", "rolling", PAUSE, 0.25),
-        Row("a 16th node is added, p99", "kestrel-grow", "grow", P99, 100),
-        Row("sessions that move", "kestrel-grow", "grow", MOVED, 12.5),
-        Row("it is removed, p99", "kestrel-grow", "shrink", P99, 100),
-        Row("sessions that move", "kestrel-grow", "shrink", MOVED, 12.5),
-        Row("BFD at 3 × 100 ms: a dead PE's 100,000 routes replaced", "next-hop-large", "bfd", TIME, 1, 0.3),
-        Row("one ROA of 1M changes a best path, p99", "rpki", "one-roa", P99, 200),
-        Row("half of the ROAs vanish and return: other routes' p99", "rpki", "swing", BYSTANDER, 100),
-        Row("16 idle nodes together", "kestrel-overload --until idle", "idle", CORES, 0.8),
+    "carrier": [
+        Row("cold start", "carrier", "cold-start", "prompt_clients_s", 25),
+        Row("burst", "carrier", "burst", P99, 150, headline="p99 in a burst, with 20M paths and 50 policies"),
+        Row("burst with a death", "carrier", "death", P99, 500),
+        Row("around that death", "carrier", "death", FAULT, 500),
+        Row("burst with a return", "carrier", "return", P99, 500),
+        Row("around that return", "carrier", "return", FAULT, 500),
+        Row("a node's memory", "carrier", "", MEMORY),
+        Row("300 policies", "carrier --policies 300 --until burst", "burst", P99, 1000),
+        Row("one policy: cold start", ONE_POLICY, "cold-start", "prompt_clients_s", 20),
+        Row("a node's memory", ONE_POLICY, "", MEMORY, 1536),
+        Row("4,800 clients that all send routes", "many-talkers", "load", TIME, 40),
+        Row("a node rejoins beside 1,800 slow clients", "rejoin-in-a-crowd", "restart", "settled_s", 20),
+        Row("prompt clients meanwhile", "rejoin-in-a-crowd", "restart", P99, 500),
     ],
     "services": [
-        Row("1,200 PEs connect and converge", "services", "connect", TIME, 15),
-        Row("burst, p99", "services", "burst", P99, 40),
-        Row("a PE adds a route target of 16,000 routes, p99", "services", "add-target", P99, 50),
-        Row("and drops it", "services", "drop-target", P99, 50),
-        Row("a PE with 100,000 routes goes down", "services", "pe-dies", TIME, 1.5),
-        Row("EVPN types 1 and 4 and flowspec behind bulk, p99", "services", "mass-withdraw", BYSTANDER, 100),
-        Row("a node's peak memory", "services", "", MEMORY, 2048),
-        Row("p99 around a node's death", "services-kill", "burst", FAULT, 200),
+        Row("1,200 PEs converge", "services", "connect", TIME, 12, 1.4),
+        Row("burst", "services", "burst", P99, 40, 12),
+        Row("a PE adds a target of 16,000 routes", "services", "add-target", P99, 50),
+        Row("a PE with 100,000 routes fails", "services", "pe-dies", TIME, 1.5),
+        Row("EVPN mass withdrawal beside bulk", "services", "mass-withdraw", BYSTANDER, 100),
+        Row("a node's memory", "services", "", MEMORY, 1638),
+        Row("around a node's death", "services-kill", "burst", FAULT, 200),
         Row("and the leader's", "services-kill", "burst-leader", FAULT, 200),
         Row("5,000 PEs with 10M routes converge", "services-large", "connect", TIME, 60),
-        Row("their burst, p99", "services-large", "burst", P99, 250),
-        Row("a node's peak memory", "services-large", "", MEMORY),
+        Row("their burst", "services-large", "burst", P99, 250),
+        Row("a node's memory", "services-large", "", MEMORY),
     ],
     "scale": [
         Row("20,000 hosts connect", "data-centre", "connect", TIME, 30),
-        Row("churn and reconnections, p99", "data-centre", "churn", P99, 250),
-        Row("p99 around a node's death", "data-centre", "death", FAULT, 500),
-        Row("a node's peak memory", "data-centre", "", MEMORY),
-        Row("load with 300 export policies, over that with one", "many-policies", "load", TIME, 2,
+        Row("churn and reconnections", "data-centre", "churn", P99, 250),
+        Row("around a node's death", "data-centre", "death", FAULT, 500),
+        Row("a node's memory", "data-centre", "", MEMORY),
+        Row("load with 300 policies, over one", "many-policies", "load", TIME, 2,
             over=Figure("many-policies --policies 1 --until load", "load", TIME)),
-        Row("their burst, p99", "many-policies", "burst", P99, 250),
-        Row("Internet plane: cold start", "carrier", "cold-start", "prompt_clients_s", 60),
-        Row("burst, p99", "carrier", "burst", P99, 250),
-        Row("p99 around a node's death", "carrier", "death", FAULT, 200),
-        Row("p99 during its return", "carrier", "return", P99, 200),
-        Row("5,000 clients, 250,000 updates a second, p99", "beyond --nodes 5", "burst", P99),
-        Row("the same, even", "beyond --nodes 5", "burst-wide", P99),
+        Row("their burst", "many-policies", "burst", P99, 250),
+    ],
+    "operations": [
+        Row("upgrade: longest pause", "kestrel-upgrade", "upgrade", PAUSE, 1),
+        Row("its rollback", "kestrel-upgrade", "back", PAUSE, 1),
+        Row("rolling restart: longest pause", "kestrel-rolling", "rolling", PAUSE, 0.25),
+        Row("a 16th node is added", "kestrel-grow", "grow", P99, 100),
+        Row("sessions that move", "kestrel-grow", "grow", MOVED, 12.5),
+        Row("it is removed", "kestrel-grow", "shrink", P99, 100),
+        Row("BFD at 3 × 100 ms: 100,000 routes replaced", "next-hop-large", "bfd", TIME, 1, 0.3),
+        Row("one ROA of 1M changes", "rpki", "one-roa", P99, 200),
+        Row("other routes, while half of the ROAs flap", "rpki", "swing", BYSTANDER, 100),
+        Row("16 idle nodes", "kestrel-overload --until idle", "idle", CORES, 0.8),
+    ],
+    # These are shown only beside other reflectors.
+    "tenth": [
+        Row("load", TENTH, "load", TIME, headline="A tenth of the size: paths loaded"),
+        Row("join", TENTH, "join", TIME, headline="A tenth: table to all clients"),
+        Row("burst", TENTH, "burst", P99, headline="A tenth: p99 in a burst"),
+        Row("withdraw", TENTH, "withdraw", TIME),
     ],
 }
 ROWS = [row for rows in TABLES.values() for row in rows]
 
+# The last release. The upgrade begins with it.
+UPGRADE, UPGRADE_FROM = "kestrel-upgrade", "4833e38c"
 # Earlier versions, and their commits.
-EARLIER = {"0.1": "f675947c", "first version": "a37f003"}
-# The upgrade begins with this commit, whose protocol between nodes differs from ours.
-UPGRADE, UPGRADE_FROM = "kestrel-upgrade", "9fa34cec"
-# Other reflectors, which run once and never finish.
+FIRST = "first version"
+EARLIER = {UPGRADE_FROM: UPGRADE_FROM, FIRST: "a37f003"}
+# The first version fails the present lab's check for needless withdrawals, so this commit's lab drives it.
+FIRST_LAB = "f675947c"
+# Other reflectors. They never finish the reference load, so they run that only once.
 OTHERS = ["frr", "bird"]
 # What takes turns with this version.
-COMPARED = {"kestrel": [*EARLIER, "limit", *OTHERS], "kestrel-kill": [*EARLIER]}
+COMPARED = {"kestrel": [*EARLIER, "limit", *OTHERS], TENTH: OTHERS}
