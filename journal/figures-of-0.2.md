@@ -5,7 +5,7 @@
 ## Method
 
 Each of three sittings had a fresh virtual machine of its own, with 32 vCPUs of an AMD EPYC and 128 GiB, on a host with other tenants.
-One unrecorded run warmed it. Seeds were new, and every run is in [results.jsonl](../docs/performance/results.jsonl). None was repeated to replace a figure.
+One unrecorded run warmed it. Seeds were new, and every run is in [results.jsonl](figures-of-0.2.jsonl). None was repeated to replace a figure.
 
 1. At fb308426: `kestrel` and `kestrel-kill` in turns with 0.1 and the first version, on three seeds, and first runs of the long scenarios.
 2. At fb308426: the other first runs, `limit`, FRR and BIRD, and further runs on five nodes and with TCP-MD5.
@@ -125,3 +125,29 @@ The gain in tables and flaps is outside the range of the runs at fb308426 too.
 
 `kestrel-kill`, the signed load and the upgrade then ran at 7e6f84ba, on seeds 72001 to 72003, with no other program in turns. The upgrade now starts from 9fa34cec, and its runs had 39 to 163 s of steal time.
 A node's death took 51 to 59 ms, against 41 to 46 at fb308426. [The pings before a suspension](bugs/health/bug-741-suspension-in-a-chain-of-cuts.md) may have cost that, although they add nothing in the simulator.
+
+## Separate machines
+
+Here each node of ff4447b3 had its own virtual machine with 8 vCPUs, and the lab ran [across machines](../docs/lab.md#across-machines) with `--signed --mtu 8950`.
+The hosts were shared, and the network was a tunnel on the machines' own cores, so speeds vary twofold. *Link* is what kernel TCP carried from one node. Each figure is one run.
+
+`apart-sites` is the reference load in three sites, 20 ms apart:
+
+| nodes | clients | link, Gbit/s | load, s | burst p99, ms | around a node's loss | around a site's loss |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 120 | 3.2-4.5 | 8.1 | 118 | 261 | 412 |
+| 3 | 300 | 3.9-4.8 | 8.0, 7.7, 7.3 | 874, 119, 143 | 570, 380, 461 | 309, 264, 400 |
+| 6, on overloaded hosts | 300 | 1.5-4.2 | 20.4, 12.3 | 2,462, 1,793 | 1,674, 1,032 | 1,265, 795 |
+| 6 | 1,200 | 3.2-4.5 | 8.2 | 2,374 | 1,719 | 1,365 |
+| 12 | 1,200 | 2.4-4.2 | 11.0 | 1,360 | 875 | 579 |
+
+With 1,200 clients neither processors nor links were full, and the cause of the delay is unknown. In `apart-policies`, each of 300 clients has its own export policy:
+
+| nodes | sites | link, Gbit/s | table to all clients, s | burst p99, ms |
+| --- | --- | --- | --- | --- |
+| 3 | 3 | 2.7-4.8 | 15.8 | 1,345 |
+| 6 | 3 | 3.2-4.5 | 7.4 | 259 |
+| 12 | 3 | 2.4-4.2 | 4.2 | 370 |
+
+On busy or overloaded hosts in one site, the table took 5 to 21 s, and p99 was 0.8 to 7.4 s.
+All these runs kept every promise. [own-hardware](own-hardware.md) has the method.

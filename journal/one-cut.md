@@ -69,3 +69,15 @@ routes, as after a takeover, no peer loses any of its prefixes meanwhile.
 A decision that stays the same is not proposed again. The shard's owner states in the log that all of them hold under the new version, which
 waits for a barrier like any decision that may hide a route. It comes into force once the older fallbacks of that shard are gone. `config apply` returns when all shards
 have made that statement. [A search](../crates/node/src/change_tests/mod.rs) holds every message against these rules.
+
+## The rule in full
+
+For one peer and one prefix, each message can be assigned a configuration and a position in each source's input, such that:
+
+1. **Content.** A single reflector would send that message under that configuration, having read that far.
+2. **Order.** Neither the configuration nor a position ever goes back.
+3. **Floor.** A configuration sees all input that was acknowledged, and all sessions' ends, from before its command began. The sessions that it ends are gone.
+4. **Ceiling.** Sessions that later changes ended are still up. A session that began after a later change is left out, unless both configurations treat its
+   routes alike. Input sent after the next command reported completion does not count.
+5. **Withdrawals** need a possible cut (I8), with no session left out.
+6. **First tables.** A session gets the last configuration from before it began, or a later one. Its first table waits until that has reached all shards.

@@ -86,3 +86,17 @@ A hold usually takes two or three barriers. All that we send goes on, and no tim
 of sessions could outlast every hold.
 
 [`decision/tests/gaps`](../crates/rib/src/decision/tests/gaps/mod.rs) searches the real shards, Loc-RIB and export for a message that breaks either rule.
+
+## The rule in full
+
+Different peers' messages reach a shard by different nodes, so the shard can see a withdrawal before an announcement that we had already acknowledged.
+A *cut* is a prefix of each source's message stream, in which End-of-RIB, EoRR and the session's end count as messages.
+It is *possible* at some moment if it includes every message acknowledged by then, and none sent later.
+
+- A peer is sent a withdrawal only if some cut, possible before the peer reads it, includes that route's announcement and would make a single reflector give the peer no path.
+  Our End-of-RIB and EoRR count as withdrawals of whatever was not sent again.
+- For each prefix, the cuts behind a peer's messages only advance.
+
+The *withdraw barrier* enforces the first rule (`rib/src/decision/confirmation.rs`). In it, every slot's owner confirms that it has fed all the input that it had acknowledged.
+A prefix's state is *confirmed* by a barrier during which the prefix had no input, other than paths that lose.
+Output continues during an ACK pause, which lasts until a barrier is quiet.

@@ -36,7 +36,7 @@ such related generators were so alike that IPv6 never met filters.
 ## Attacks on real processes
 
 The simulator cannot see resident memory, socket buffers or a kernel's filter. So `poison` and `noisy-neighbour`
-[attack real clusters](../docs/lab.md#attacks). Each part has a cluster of its own, so that one failure hides no other, and its sizes are drawn
+[attack real clusters](../docs/lab.md#scenarios). Each part has a cluster of its own, so that one failure hides no other, and its sizes are drawn
 from the seed. Witnesses keep a digest of each route, as the attributes come to gigabytes. Against commit 6876ea5, with seed 1:
 
 | part | what failed |

@@ -15,7 +15,19 @@ from pathlib import Path
 import render
 import results
 from results import ROOT, TURNS, Record
-from rows import COMPARED, EARLIER, FIRST, FIRST_LAB, OTHERS, ROWS, TABLES, TENTH, TIME, UPGRADE, UPGRADE_FROM
+from rows import (
+    COMPARED,
+    EARLIER,
+    FIRST,
+    FIRST_LAB,
+    OTHERS,
+    ROWS,
+    TABLES,
+    TENTH,
+    TIME,
+    UPGRADE,
+    UPGRADE_FROM,
+)
 
 WORK = ROOT / "target/bench"
 CUT_OFF_S, OTHERS_CUT_OFF_S = 900, 150

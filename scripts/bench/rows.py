@@ -37,7 +37,7 @@ PAUSE, MOVED, CORES, MEMORY = "longest_pause_s", "sessions_moved_percent", "busy
 SIGNED, FIVE, KILL_FIVE = "kestrel --signed", "kestrel --nodes 5", "kestrel-kill --nodes 5"
 SITES, ONE_POLICY = "kestrel-sites --signed --nodes 6", "carrier --clients 100 --policies 1 --until cold-start"
 # Other reflectors finish this one.
-TENTH = "kestrel --nodes 5 --clients 120 --prefixes 110000"
+TENTH = "kestrel --nodes 5 --clients 120 --prefixes 110000 --until burst"
 
 # journal/figures-of-0.2.md and journal/where-the-time-goes.md say where each roofline comes from.
 TABLES = {
@@ -143,7 +143,6 @@ TABLES = {
         Row("load", TENTH, "load", TIME, headline="A tenth of the size: paths loaded"),
         Row("join", TENTH, "join", TIME, headline="A tenth: table to all clients"),
         Row("burst", TENTH, "burst", P99, headline="A tenth: p99 in a burst"),
-        Row("withdraw", TENTH, "withdraw", TIME),
     ],
 }
 ROWS = [row for rows in TABLES.values() for row in rows]
