@@ -216,12 +216,25 @@ pub(crate) struct Propagation {
     /// The slowest sample, where changes due before the end of an outage are timed from then.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) max_after_outage_ms: Option<f64>,
+    #[serde(flatten)]
+    pub(crate) behind: Option<Behind>,
     pub(crate) worst_client_p99_ms: f64,
     pub(crate) max_ms: f64,
     /// Pairs of a percentile and its milliseconds, for plots.
     pub(crate) distribution: Vec<(f64, f64)>,
     /// The slowest sample, in milliseconds, among the changes due in each tenth of a second.
     pub(crate) timeline_max_ms: Vec<f64>,
+}
+
+/// The same for slow clients, from when each had read what its socket held when the change was due.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Behind {
+    pub(crate) behind_samples: u64,
+    pub(crate) behind_p50_ms: f64,
+    pub(crate) behind_p99_ms: f64,
+    pub(crate) behind_max_ms: f64,
+    /// The fewest routes that any of them was sent after the last timed change was due, which shows that all were behind.
+    pub(crate) behind_least_routes: usize,
 }
 
 impl fmt::Display for Report {
@@ -366,6 +379,11 @@ impl fmt::Display for Remarks<'_> {
         }
         let timed = |figure: fn(&Propagation) -> _| phase.propagation.as_ref().and_then(figure);
         let extras = [
+            (
+                "behind p99",
+                timed(|it| Some(it.behind.as_ref()?.behind_p99_ms)),
+                " ms",
+            ),
             ("fault p99", timed(|it| it.fault_p99_ms), " ms"),
             ("bystander p99", timed(|it| it.bystander_p99_ms), " ms"),
             ("other nodes' p99", timed(|it| it.other_nodes_p99_ms), " ms"),

@@ -5,6 +5,7 @@
 //! recordings when the network has gone quiet.
 
 mod host;
+mod queue;
 mod recording;
 mod script;
 mod session;
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use host::serve;
+pub(crate) use queue::{Drain, drained_us};
 pub(crate) use recording::{Ack, Messages, Recording, Trace};
 pub(crate) use script::{Cue, Departure, Script};
 pub(crate) use session::Identity;

@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::PeerId;
+use super::{Drain, PeerId};
 
 /// Everything that the sessions of one process saw since it was last asked.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +25,10 @@ impl Recording {
             let times = (trace.ended.iter_mut().map(|(at_us, _)| at_us))
                 .chain(trace.runs.iter_mut().map(|run| &mut run.at_us))
                 .chain(trace.acks.iter_mut().map(|ack| &mut ack.at_us))
+                .chain(
+                    (trace.drains.iter_mut())
+                        .flat_map(|drain| [&mut drain.held_us, &mut drain.read_us]),
+                )
                 .chain(trace.stalls.iter_mut().flat_map(|(from, to)| [from, to]));
             times.for_each(|at_us| *at_us = at_us.saturating_add_signed(by_us));
         }
@@ -84,6 +88,8 @@ pub(crate) struct Trace {
     pub(crate) acks: Vec<Ack>,
     /// Spans of time in which the peer had bytes outstanding and none was acknowledged.
     pub(crate) stalls: Vec<(u64, u64)>,
+    /// Empty unless the peer is timed while it reads slowly.
+    pub(crate) drains: Vec<Drain>,
 }
 
 /// Consecutively numbered messages that arrived together.

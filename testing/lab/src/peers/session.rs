@@ -12,6 +12,7 @@ use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
+use super::queue::ReceiveQueue;
 use super::recording::{Ack, Messages, Trace};
 use super::script::{Departure, Playback};
 use super::{PeerId, Status, now_us, sys};
@@ -34,6 +35,8 @@ pub(crate) struct Identity {
     pub(crate) dial: Option<SocketAddr>,
     /// Keeps the kernel from reading megabytes on behalf of a peer that is meant to be slow.
     pub(crate) small_buffer: bool,
+    /// Whether it records when it has read what its socket held.
+    pub(crate) notes_drains: bool,
     /// The most bytes to read in a second, until it is told otherwise.
     pub(crate) read_limit: Option<usize>,
     /// Whether it offers to receive several paths.
@@ -63,6 +66,7 @@ pub(super) struct Connection {
     pub(super) writable: bool,
     pub(super) closing: bool,
     partial: Vec<u8>,
+    queue: ReceiveQueue,
     control: Vec<u8>,
     hold_time_us: Option<u64>,
     heard_us: u64,
@@ -125,6 +129,7 @@ impl Session {
             writable: false,
             closing: false,
             partial: Vec::new(),
+            queue: ReceiveQueue::default(),
             control: open,
             hold_time_us: None,
             heard_us: now_us,
@@ -242,6 +247,7 @@ impl Session {
         };
         let kept = connection.partial.len();
         let room = room.min(buffer.len() - kept);
+        let held = (self.identity.notes_drains).then(|| sys::unread(&connection.stream));
         let count = match connection.stream.read(&mut buffer[kept..kept + room]) {
             Ok(0) => bail!("the connection was closed (FIN)"),
             Ok(count) => count,
@@ -253,6 +259,9 @@ impl Session {
         buffer[..kept].copy_from_slice(&connection.partial);
 
         let (now_us, mut rest) = (now_us(), &buffer[..kept + count]);
+        if let Some((held, trace)) = held.transpose()?.zip(self.trace.as_mut()) {
+            (connection.queue).note_read(held, count, now_us, &mut trace.drains);
+        }
         while let Some((kind, message)) = bgp::frame(rest)? {
             rest = &rest[message.len()..];
             let silence_us = now_us - mem::replace(&mut connection.heard_us, now_us);

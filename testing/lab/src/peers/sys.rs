@@ -28,9 +28,18 @@ fn read_us(clock: libc::clockid_t) -> u64 {
 
 /// How many of the bytes written to a TCP socket the other end has not acknowledged yet.
 pub(crate) fn unacknowledged(socket: &impl AsRawFd) -> io::Result<usize> {
+    queued(socket, libc::TIOCOUTQ)
+}
+
+/// How many bytes a TCP socket holds for its reader.
+pub(crate) fn unread(socket: &impl AsRawFd) -> io::Result<usize> {
+    queued(socket, libc::FIONREAD)
+}
+
+fn queued(socket: &impl AsRawFd, request: libc::Ioctl) -> io::Result<usize> {
     let mut count: libc::c_int = 0;
-    // SAFETY: this request writes one `int`, and `count` is one.
-    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut count) } {
+    // SAFETY: both requests write one `int`, and `count` is one.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), request, &mut count) } {
         0 => Ok(count as usize),
         _ => Err(io::Error::last_os_error()),
     }

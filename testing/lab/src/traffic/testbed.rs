@@ -162,6 +162,7 @@ impl Testbed {
             hold_time_s,
             dial: None,
             small_buffer: slow,
+            notes_drains: peer.is_timed_behind,
             read_limit,
             add_path,
             password: self.password.clone(),
