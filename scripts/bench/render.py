@@ -22,8 +22,8 @@ def by_seed(records: list[Record], figure: Figure, program: str) -> dict[int, Ou
         if (run.scenario, run.program) == (figure.scenario, program):
             value = run.peak_mib if figure.field == MEMORY else run.phases.get(figure.phase, {}).get(figure.field)
             verdict = run.verdict.partition(":")[0]
-            # Other reflectors are credited with the phases that they finished in time.
-            counts = verdict == "passed" or (verdict == "cut off" and program in OTHERS)
+            # Other reflectors are credited with the phases that they finished, whatever the verdict.
+            counts = verdict == "passed" or program in OTHERS
             found[run.seed] = value if counts and value is not None else verdict
     return found
 
