@@ -25,6 +25,18 @@ impl Peer {
         self.session.as_ref()?.bfd.as_ref()
     }
 
+    /// What it would now answer to a poll.
+    #[cfg(test)]
+    pub(crate) fn bfd_final(&self, now: Time) -> Option<bfd::Packet> {
+        let mut bfd = self.bfd()?.clone();
+        let poll = bfd::Packet {
+            is_poll: true,
+            ..bfd.heard()?.0
+        };
+        bfd.handle_packet(poll, self.clock + now);
+        bfd.poll_packet(self.clock + now)
+    }
+
     pub(crate) fn is_bfd_up(&self) -> bool {
         self.bfd().is_some_and(|it| it.state() == bfd::State::Up)
     }

@@ -29,6 +29,8 @@ pub(super) struct Liveness {
     /// The peer's BFD may still be up from its last BGP session, and our Down would end the new one.
     /// So may our Init have brought it up, with a successor of ours. Then we listen first, for as long as that can last without a packet of ours.
     silent_until: Option<Instant>,
+    /// When the peer first said Up during that silence.
+    said_up_at: Option<Instant>,
     /// Its detection time was over at the last tick.
     is_expired: bool,
     /// Counts the packets that may leave by a standby.
@@ -55,6 +57,7 @@ impl Liveness {
             is_multihop: up.is_some_and(|it| it.theirs.is_multihop),
             ttl: up.map_or(u8::MAX, |it| it.theirs.ttl),
             silent_until: up.is_none().then(|| now + time_to_listen(settings)),
+            said_up_at: None,
             is_expired: false,
             turn: 0,
             recorded: up,
@@ -299,16 +302,23 @@ impl Session {
         }
         let is_still_up =
             packet.state == State::Up && packet.your_discriminator == bfd.discriminator;
-        // An ingress node may have kept it from the peer's last BFD session. Only the answer to a poll shows that it has not.
-        if bfd.silent_until.is_some() && is_still_up && !packet.is_final {
+        // An ingress node or a link may have kept packets of the peer's last BFD session, even its answers to polls.
+        // Those arrive together, while a peer that is up still answers an interval later.
+        if bfd.silent_until.is_some() && is_still_up {
             bfd.silent_until = Some(now + time_to_listen(bfd.settings));
-            let poll =
-                resumed(timers(bfd.settings), bfd.discriminator, packet, now).poll_packet(now);
-            let bytes = poll.map(|it| it.encode());
-            return out
-                .extend(bytes.map(|bytes| Outbound::Bfd(BfdPacket { bytes, ..arrived }, None)));
+            let since = *bfd.said_up_at.get_or_insert(now);
+            if !packet.is_final {
+                let poll =
+                    resumed(timers(bfd.settings), bfd.discriminator, packet, now).poll_packet(now);
+                let bytes = poll.map(|it| it.encode());
+                return out.extend(
+                    bytes.map(|bytes| Outbound::Bfd(BfdPacket { bytes, ..arrived }, None)),
+                );
+            } else if now < since + bfd.settings.receive / 2 {
+                return;
+            }
         }
-        self.former_bfd = None;
+        (self.former_bfd, bfd.said_up_at) = (None, None);
         (bfd.is_multihop, bfd.ttl) = (arrived.is_multihop, arrived.ttl);
         if bfd.silent_until.take().is_some() && is_still_up {
             bfd.machine.resume(packet, now);
