@@ -551,3 +551,9 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | `hook_steers_in_a_cloud.py faults` (new) | In one run of 20, the route went to the third node just after the late request, probably by an ingress failover. The case had demanded that it stay. It now demands that the restarted node, and the one that woke, not take it. It takes over 30 s, so `make test` runs the row `upgrade` in its place. | Sound: a repeated late request gave that failover three times of three. **Slightly weaker,** as it misses a move between the other two nodes, which nothing forbids. |
 | `scenarios/carrier.toml` | Its time limit is 600 s, not 280, in which it could not end. | **Looser,** and an estimate |
 | Many others | Only new arguments, fields and set-up. | None |
+
+## For 0.3.0
+
+| test | change | second reader |
+| --- | --- | --- |
+| The simulator's restarting peers | A passive TCP-AO peer that restarts silently no longer expects its routes to be kept (seed 41000000211). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |

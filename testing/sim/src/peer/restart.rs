@@ -44,9 +44,17 @@ impl Peer {
         let Some(session) = session.filter(|_| self.profile.extras.restarts()) else {
             return;
         };
+        let farewell = at
+            .dice
+            .pick(&[Farewell::Fin, Farewell::Reset, Farewell::Silence]);
+        // It can neither reset the forgotten connection nor open another, so it is like a dead peer.
+        let goes_unnoticed = matches!(farewell, Farewell::Silence)
+            && self.profile.listens
+            && self.profile.extras.has_ao();
         // Before its End-of-RIB, this is a consecutive restart, and old routes may go.
         let markers = &session.markers;
         if self.has_sent_table()
+            && !goes_unnoticed
             && markers.has_read_update
             && session.tcp.has_delivered(markers.table_end)
         {
@@ -56,9 +64,6 @@ impl Peer {
             "p{} restarts for {away:?}, kept until {:?}",
             self.number, self.kept_until
         );
-        let farewell = at
-            .dice
-            .pick(&[Farewell::Fin, Farewell::Reset, Farewell::Silence]);
         self.leave(farewell, at);
         self.forget_routes(forgotten, at);
         self.away_until = at.now + away;
