@@ -557,3 +557,11 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | test | change | second reader |
 | --- | --- | --- |
 | The simulator's restarting peers | A passive TCP-AO peer that restarts silently no longer expects its routes to be kept (seed 41000000211). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |
+
+## In the check of 0.3
+
+[That check](check-of-0.3.md) changed these. Its author wrote no product code.
+
+| test | change | second reader |
+| --- | --- | --- |
+| `long_preview_holds_up_urgent_commands`, `slow_preview_passes_the_loss_guard`, `silent_first_table`, `hand_over_behind_hidden_backup`, `marker_overtakes_barrier`, `ended_path_after_a_read`, `put_off_reset_is_lost` and `history` | Their long policies' conditions stand under `not.not`. [The index of terms](term-index.md) had made that load free, so they could pass without reaching what they test. No count, limit or assertion changes. | None |

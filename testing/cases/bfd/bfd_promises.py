@@ -274,6 +274,22 @@ def faults(lab, watcher):
     die(routers, watcher, "afterwards", 3)
 
 
+def bounces(lab, watcher):
+    """Bug 2740, with RACKS: all nodes pause for just long enough to lose their uplinks, whose routers are 20 ms away."""
+    routers = [Router(n) for n in range(1, 13)]
+    lab.fault("delay", 20, "all", "port=peers", "way=out")
+    come_up(routers, "at first")
+    for _ in range(6):
+        lab.fault("pause", "all")
+        time.sleep(0.4)
+        lab.fault("resume", "all")
+        assert settle(lab)
+        time.sleep(3)
+        last(routers, watcher, "after all uplinks came back")
+        if found:
+            return
+
+
 def delayed(lab, watcher):
     """What the peers send to one node suddenly takes so many ms longer, at each node in turn: `delayed MS`."""
     routers = [Router(n) for n in range(1, 13)]
@@ -313,7 +329,7 @@ def blackout(lab, _):
 
 def check(lab):
     assert NODES < 3 or settle(lab)
-    row = {it.__name__: it for it in (states, graceful, together, keys, frozen, faults, delayed, blackout)}[sys.argv[1]]
+    row = {it.__name__: it for it in (states, graceful, together, keys, frozen, faults, bounces, delayed, blackout)}[sys.argv[1]]
     row(lab, Speaker("198.19.9.1", [V4], hold=30))
     return found + lab.log("panic")[:3]
 
