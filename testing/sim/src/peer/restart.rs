@@ -47,10 +47,10 @@ impl Peer {
         let farewell = at
             .dice
             .pick(&[Farewell::Fin, Farewell::Reset, Farewell::Silence]);
-        // It can neither reset the forgotten connection nor open another, so it is like a dead peer.
+        // It cannot reset the forgotten connection, so until it opens another it is like a dead peer.
         let goes_unnoticed = matches!(farewell, Farewell::Silence)
-            && self.profile.listens
-            && self.profile.extras.has_ao();
+            && self.profile.extras.has_ao()
+            && (self.profile.listens || away >= seconds(self.profile.hold_time.into()));
         // Before its End-of-RIB, this is a consecutive restart, and old routes may go.
         let markers = &session.markers;
         if self.has_sent_table()

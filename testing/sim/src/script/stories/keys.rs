@@ -145,3 +145,21 @@ fn a_peer_with_tcp_ao_that_has_rebooted_need_not_wait_for_the_hold_time() {
         script.wait_at_most(seconds(10), |world| world.compare_tables_except(&[]))
     });
 }
+
+/// Bug 2592.
+#[test]
+fn a_passive_peer_with_tcp_ao_is_called_again_soon_after_its_notification() {
+    let is_passive = |plan: &mut Plan| {
+        all_have_ao(plan);
+        plan.peers[CLIENT].listens = true;
+        plan.peers[CLIENT].receive_buffer = 100;
+    };
+    tell(3, is_passive, |script| {
+        let prefixes = script.world.plan.prefixes.clone();
+        (script.world).act(CLIENT, |peer, at| peer.stalled_until = at.now + seconds(1))?;
+        script.world.announce(SOURCE, &prefixes)?;
+        script.world.run_for(millis(500))?;
+        (script.world).act(CLIENT, |peer, at| peer.leave(Farewell::Notification, at))?;
+        script.wait_at_most(seconds(10), |world| world.compare_tables_except(&[]))
+    });
+}
