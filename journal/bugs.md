@@ -1075,6 +1075,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2425 | [`config rollback` undoes nothing once a route has expired](bugs/changes/bug-2425-rollback-after-an-expiry-does-nothing.md) | mended |
 | 2500 | [many update groups make a long turn](bugs/export/bug-2500-many-groups-make-a-long-turn.md) | **open** |
 | 2591 | [a late answer to a BFD poll ended the peer's next session](bugs/bfd/bug-2591-late-final-ends-the-next-session.md) | mended |
+| 2592 | [a connection lingered for 30 s after the peer's NOTIFICATION](bugs/sessions/bug-2592-notification-lingers.md) | mended |
+| 2593 | [late answers vouched for a time in which BFD packets were lost](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md) | mended |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.

@@ -556,7 +556,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 
 | test | change | second reader |
 | --- | --- | --- |
-| The simulator's restarting peers | A passive TCP-AO peer that restarts silently no longer expects its routes to be kept (seed 41000000211). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |
+| The simulator's restarting peers | A TCP-AO peer that restarts silently, and is passive or stays away for its hold time, no longer expects its routes to be kept (seeds 41000000211 and 41000000363). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |
 
 ## In the check of 0.3
 

@@ -52,7 +52,9 @@ impl RollCall {
         Some((number, self.runs.keys().copied().collect()))
     }
 
+    /// Packets that `node` passed on have been lost. That may have been after any question so far, so none of those counts.
     pub(super) fn break_run(&mut self, node: NodeId) {
+        self.unanswered.clear();
         self.runs.entry(node).and_modify(|run| *run = None);
     }
 
@@ -96,4 +98,19 @@ fn only_the_time_counts_in_which_every_ingress_node_has_answered_without_a_gap()
     assert_eq!(ask(1, &[b, a]), [(at(0), at(1))]);
     (2..6).for_each(|ticks| assert_eq!(ask(ticks, &[a]), []));
     assert_eq!(ask(6, &[a, b]), [(at(6), at(6))]);
+}
+
+/// Bug 2593.
+#[test]
+fn late_answers_do_not_vouch_for_the_time_of_a_loss() {
+    let (mut call, start, node) = (RollCall::default(), Instant::now(), NodeId::of("a"));
+    let at = |ticks| start + SETTLING_TIME + TICK * ticks;
+    call.follow(vec![node], start);
+    let early = Vec::from_iter((0..10).map(|ticks| call.begin(at(ticks)).unwrap().0));
+    call.break_run(node);
+    for number in early {
+        assert_eq!(call.handle_answer(node, number), None);
+    }
+    let (number, _) = call.begin(at(10)).unwrap();
+    assert_eq!(call.handle_answer(node, number), Some((at(10), at(10))));
 }
