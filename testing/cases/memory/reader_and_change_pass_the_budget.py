@@ -14,10 +14,11 @@ def check(lab):
     time.sleep(2)
     assert not cli(lab, 0, "peer", "disable", "198.19.9.99").returncode
     feeds, first = [Speaker(f"198.18.1.{n}", (V4,)) for n in range(1, 7)], 0
+    # In small steps, as from 19% on the change no longer fits, and is rightly refused.
     while max(percents(lab)) < int(os.environ.get("FULL", 17)):
         for feed in feeds:
-            feed.send(table(feed, first, 2000))
-            first += 2000
+            feed.send(table(feed, first, 250))
+            first += 250
         time.sleep(0.3)
     say(rest(lab), "peak MiB:", lab.memory_mib("VmHWM"))
     answers, earlier = [], [2]
