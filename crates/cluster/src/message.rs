@@ -159,7 +159,7 @@ pub(crate) struct Ack {
     pub(crate) links: Vec<(NodeId, LinkQuality)>,
     /// It has heard every node in service in this term, and misses none now.
     pub(crate) has_heard_all: bool,
-    /// The nodes from which anything has come within [`Timing::suspect_after`](crate::Timing), and how long ago.
+    /// The nodes from which anything has come within [`Timing::hello`](crate::Timing), and how long ago.
     pub(crate) hears: Vec<(NodeId, Duration)>,
 }
 

@@ -1,8 +1,10 @@
 //! Whether the threads beside the workers still run.
 //!
-//! Workers vouch for each other, and the control thread's silence speaks for itself. Each other thread
-//! that the node's work depends on has a [`Pulse`]. While one has stopped, the node reports no progress,
-//! so the cluster takes it out as it would for a stuck worker.
+//! Workers vouch for each other. Each other thread that the node's work depends on has a [`Pulse`]. While one
+//! has stopped, the node reports no progress, so the cluster takes it out as it would for a stuck worker.
+//!
+//! The control thread's silence speaks for itself, and would pass for the node's death. So while that
+//! thread is late, the workers show the other nodes that they still run.
 
 use std::{
     sync::{
@@ -17,6 +19,8 @@ const BRISK: Duration = Duration::from_millis(100);
 /// For a thread whose work may take the kernel a while, on all nodes at once.
 const LEISURELY: Duration = Duration::from_secs(2);
 
+/// By default it is late after a suspension is due, and a worker's tick before its node is called dead.
+pub(crate) static CONTROL: Pulse = Pulse::new("control", Duration::from_millis(40));
 pub(crate) static FORWARDER: Pulse = Pulse::new("forwarder", node::TICK);
 pub(crate) static SENDERS: [Pulse; node::Threads::MOST] =
     [const { Pulse::new("sender", node::TICK) }; _];
@@ -56,7 +60,7 @@ impl Pulse {
             .fold(now + self.interval, Instant::min)
     }
 
-    fn has_missed_a_beat(&self, now: Instant) -> bool {
+    pub(crate) fn has_missed_a_beat(&self, now: Instant) -> bool {
         let last = Duration::from_millis(self.last_ms.load(Relaxed));
         (self.first.get()).is_some_and(|&first| now > first + last + self.interval * 2)
     }
@@ -68,6 +72,24 @@ pub(crate) fn stuck(by: Instant) -> Option<&'static str> {
         .into_iter()
         .chain(&SENDERS);
     Some(all.find(|it| it.has_missed_a_beat(by))?.thread)
+}
+
+/// Lets the node's progress be reported while every thread gets a turn.
+#[derive(Default)]
+pub(crate) struct Voucher {
+    vouched_at: Option<Instant>,
+}
+
+impl Voucher {
+    /// Of many threads that wait for processors, one may always be late though none is stuck. So a thread
+    /// counts as stuck only if it was late at the last report already, and has not run since.
+    pub(crate) fn vouch(&mut self, now: Instant) -> bool {
+        let all_run = stuck(self.vouched_at.unwrap_or(now)).is_none();
+        if all_run {
+            self.vouched_at = Some(now);
+        }
+        all_run
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Contact, Evidence, Worker};
+use super::evidence::{Contact, Evidence, NodeEvidence, Worker};
 use super::majorities;
 use crate::faults::{Fault, LinkFault};
 use crate::timing::{DELAY_FACTOR, MAX_TOLERANCE, Timing, stretch};
@@ -78,6 +78,15 @@ pub(super) fn dead(
         true => BTreeMap::new(),
         false => overdue(timing.heartbeat()),
     }
+}
+
+/// Whether a node that sends no heartbeats is still heard on other lanes. Heartbeats have one thread,
+/// which may wait for a stolen processor while the others run. That is tolerated like any starvation.
+pub(super) fn is_only_starved(evidence: &Evidence, id: NodeId, timing: Timing) -> bool {
+    let hears_it = |(_, witness): (_, &NodeEvidence)| {
+        (witness.last_heard(id)).is_some_and(|age| age + witness.silence < timing.hello())
+    };
+    evidence.nodes[&id].silence < MAX_TOLERANCE && evidence.all().any(hears_it)
 }
 
 /// A node cannot report its first wait for a processor until that is over. So where most nodes are

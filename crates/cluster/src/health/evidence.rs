@@ -62,7 +62,7 @@ pub(crate) struct NodeEvidence {
     pub(crate) contact: Contact,
     /// Since it last answered a heartbeat.
     pub(crate) silence: Duration,
-    /// The nodes that it had just heard from, in any way, when it last did, and how long before.
+    /// The nodes that it had lately heard from, on any lane, when it last did, and how long before.
     pub(crate) hears: Vec<(NodeId, Duration)>,
     /// For how long a majority has been waiting for its answers to pings, beyond their round trips.
     /// Zero once it is known to be alive.
@@ -149,6 +149,11 @@ impl NodeEvidence {
     /// Whether it still answers the leader, so that what it has reported is fresh.
     pub(super) fn is_responsive(&self, timing: Timing) -> bool {
         self.contact == Contact::Open && self.silence < timing.hello()
+    }
+
+    /// How long before its last answer it had heard from `other`, if it had lately.
+    pub(super) fn last_heard(&self, other: NodeId) -> Option<Duration> {
+        (self.hears.iter()).find_map(|&(id, age)| (id == other).then_some(age))
     }
 
     /// Whether its worker is getting on with its work.

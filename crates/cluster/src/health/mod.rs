@@ -60,6 +60,8 @@ pub(crate) struct Verdict {
     pub(crate) trusts_all: bool,
     /// The nodes out of service that most others hear, and whose copies must not be given up.
     pub(crate) audible: BTreeSet<NodeId>,
+    /// The nodes whose silence is that of their control thread, and so says nothing of their links.
+    pub(crate) starved: Vec<NodeId>,
     /// The nodes whose links speak against their leading next.
     pub(crate) unfit: BTreeSet<NodeId>,
     /// Every link is to be probed at full size.
@@ -87,8 +89,12 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
         return verdict;
     }
     let dead = deaths::dead(evidence, &missing, timing);
-    let take_out = |(id, fault)| Remedy::TakeOut(id, fault);
-    verdict.remedies.extend(dead.into_iter().map(take_out));
+    for (id, fault) in dead {
+        match fault == Fault::Silent && deaths::is_only_starved(evidence, id, timing) {
+            true => verdict.starved.push(id),
+            false => verdict.remedies.push(Remedy::TakeOut(id, fault)),
+        }
+    }
     if verdict.remedies.is_empty() {
         verdict.remedies = judge_the_sick(evidence, sick);
     }

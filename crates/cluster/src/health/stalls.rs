@@ -39,7 +39,8 @@ pub(super) fn judge(evidence: &Evidence, timing: Timing, verdict: &mut Verdict) 
     };
     for (id, node) in spare.into_iter().filter(|it| !must_wait(it.1)) {
         // Its heartbeats may be waiting behind its data, or only its link to the leader may have failed.
-        let last_heard = |by: &NodeEvidence| by.hears.iter().find(|it| it.0 == id).map(|it| it.1);
+        let last_heard =
+            |by: &NodeEvidence| by.last_heard(id).filter(|&it| it < timing.suspect_after());
         let is_heard =
             (evidence.all()).any(|(_, it)| is_prompt(it, timing) && last_heard(it).is_some());
         // One lost datagram is no cause for haste while the leader gets its other messages.

@@ -206,11 +206,15 @@ fn check(table: Vec<(&str, Evidence, &[Remedy])>) {
 fn deaths() {
     let zone = |ids: &[NodeId]| of(16).each(ids, |it| it.zone = Some(0));
     let closed = |by: &[NodeId]| of(5).each(&[B], |it| it.contact = Contact::Closed).bad(by, &[B], LinkFault::Closed, 0);
+    let sending = |silence, age| of(5).silent(&[B], silence).each(&[D], |it| it.hears = vec![(B, ms(age))]);
     check(vec![
         ("all is well", of(5), &[]),
         ("silent, but not for long", of(5).silent(&[B], 159), &[]),
         ("silent", of(5).silent(&[B], 160), &[TakeOut(B, Silent)]),
         ("silent to the leader alone", of(5).unheard(&[B], 300), &[]),
+        ("only its heartbeats have stopped", sending(799, 79), &[]),
+        ("for longer than any starved node's may", sending(800, 0), &[TakeOut(B, Silent)]),
+        ("the word of that is old", sending(160, 60).each(&[D], |it| it.silence = ms(20)), &[TakeOut(B, Silent)]),
         ("crashed", closed(&[A, C, D, E]), &[TakeOut(B, Crashed)]),
         ("one connection was reset", closed(&[A]), &[]),
         ("restarted", of(5).each(&[B], |it| it.contact = Contact::Replaced), &[TakeOut(B, Crashed)]),
@@ -554,6 +558,7 @@ fn stalls() {
         ("a pause is no excuse", busy(5).delayed(&[B], 400).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
         ("starved like another", busy(5).delayed(&[B, C], 30).unheard(&[B], 119), &[]),
         ("another node hears it", busy(5).unheard(&[B], 100).each(&[D], |it| it.hears = vec![(B, ms(30))]), &[]),
+        ("or did, but no longer", busy(5).unheard(&[B], 100).each(&[D], |it| it.hears = vec![(B, ms(35))]), &[Limit(B, Unresponsive)]),
         ("too few have waited for its answer", busy(5).unheard(&[B], 100).each(&[B], |it| it.pinged_for = ms(5)), &[]),
         ("after one false alarm", busy(5).with(|it| it.false_alarms = 1).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
         ("after two", busy(5).with(|it| it.false_alarms = 2).unheard(&[B], 159), &[]),

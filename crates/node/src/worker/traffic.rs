@@ -1,5 +1,5 @@
 //! Tells the failure detector from which nodes messages still come. A node whose heartbeats wait
-//! behind its own data is busy, and must not be suspended.
+//! behind its own data, or for a processor, is busy, and must not be taken for dead.
 
 use std::time::Instant;
 

@@ -100,7 +100,7 @@ impl Membership {
     fn hears(&self, local: &Local) -> Vec<(NodeId, Duration)> {
         let ages = (self.heard.iter())
             .map(|(&node, &at)| (node, local.real_time().saturating_duration_since(at)));
-        Vec::from_iter(ages.filter(|&(_, age)| age < local.clock.timing().suspect_after()))
+        Vec::from_iter(ages.filter(|&(_, age)| age < local.clock.timing().hello()))
     }
 
     pub(super) fn measure_links(&self, local: &Local) -> Vec<(NodeId, LinkQuality)> {
