@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, Hash};
 use hashbrown::HashTable;
 
 use crate::{
+    growth,
     map::Map,
     secret::SecretHash,
     warm::{prefetch, prefetch_slice},
@@ -15,6 +16,8 @@ use crate::{
 
 /// So many entries need no index. Most of a PE's shards have the routes of one small VRF.
 const UNINDEXED: usize = 8;
+/// A small map doubles until it grows by so many entries.
+const LEAST_GROWTH: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct DenseMap<K, V> {
@@ -45,10 +48,8 @@ impl<K: Eq + Hash, V> DenseMap<K, V> {
     #[inline]
     fn push(&mut self, entry: (K, V)) -> &mut V {
         let offset = self.entries.len();
-        // Doubling would leave as much unused as a plain table does.
         if offset == self.entries.capacity() {
-            self.entries
-                .reserve_exact((offset / 4).max(offset.min(4)).max(1));
+            growth::reserve(&mut self.entries, offset.clamp(1, LEAST_GROWTH));
         }
         self.entries.push(entry);
         match &mut self.index {
