@@ -408,6 +408,20 @@ impl OpaquePayload {
         OpaquePayload::new(&bytes).expect("the stack is not too deep")
     }
 
+    /// The length and the bytes of one that is no longer than a label, and then zeros.
+    #[inline]
+    pub fn pack(self) -> Option<[u8; 4]> {
+        self.0.first_chunk().copied().filter(|it| it[0] <= 3)
+    }
+
+    /// The payload that [`OpaquePayload::pack`] was given.
+    #[inline]
+    pub fn unpack(packed: [u8; 4]) -> OpaquePayload {
+        let mut payload = OpaquePayload::default();
+        payload.0[..4].copy_from_slice(&packed);
+        payload
+    }
+
     #[inline]
     fn bytes(&self) -> &[u8] {
         &self.0[1..][..usize::from(self.0[0])]
