@@ -6,7 +6,7 @@ use bgp::AttrView;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::secret::SecretHash;
+use crate::{family::spread, secret::SecretHash};
 
 /// A set of targets. Memberships that overlap or repeat leave no trace in it, and it is cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,6 +18,53 @@ struct Set {
     fingerprint: u64,
     /// Rising. Each begins or ends a range, so a target is in the set if an odd number are not above it.
     edges: Box<[u64]>,
+    summary: Summary,
+}
+
+/// A filter with fewer edges is quickly compared with any list, and needs no [`Summary`].
+const LEAST_SUMMARISED_EDGES: usize = 16;
+/// So one in about so many other targets passes a summary.
+const BITS_PER_TARGET: usize = 16;
+/// Testing so many items against a summary takes as long as stepping past one edge.
+const ITEMS_PER_EDGE: usize = 4;
+
+/// A bit for the hash of each target, or none if there are too few or too many. Their number is a power of two.
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Summary(Box<[u64]>);
+
+impl Summary {
+    fn of(edges: &[u64]) -> Summary {
+        let ranges = || edges.as_chunks().0.iter().map(|&[start, end]| start..end);
+        let count = ranges().fold(0, |sum: u64, it| {
+            sum.saturating_add(it.end.wrapping_sub(it.start))
+        });
+        // It then takes at most half as much as the edges do.
+        if edges.len() < LEAST_SUMMARISED_EDGES
+            || edges.len() % 2 == 1
+            || count > edges.len() as u64
+        {
+            return Summary::default();
+        }
+        let words = (count as usize * BITS_PER_TARGET / 64).next_power_of_two();
+        let mut summary = Summary(vec![0; words].into());
+        for target in ranges().flatten() {
+            let (word, bit) = summary.place(target);
+            summary.0[word] |= bit;
+        }
+        summary
+    }
+
+    #[inline]
+    fn place(&self, target: u64) -> (usize, u64) {
+        let hash = (spread(target ^ target >> 32) >> 32) as usize;
+        ((hash / 64) & (self.0.len() - 1), 1 << (hash % 64))
+    }
+
+    #[inline]
+    fn may_have(&self, target: u64) -> bool {
+        let (word, bit) = self.place(target);
+        self.0[word] & bit != 0
+    }
 }
 
 impl TargetFilter {
@@ -60,9 +107,14 @@ impl TargetFilter {
         &'a self,
         mut items: &'a [(u64, T)],
     ) -> impl Iterator<Item = &'a T> {
-        let mut edges = &*self.0.edges;
+        let (mut edges, summary) = (&*self.0.edges, &self.0.summary);
+        // Merging two lists of like length mispredicts a branch for nearly every item.
+        let skims = !summary.0.is_empty() && items.len() <= ITEMS_PER_EDGE * edges.len();
         std::iter::from_fn(move || {
             loop {
+                if skims {
+                    items = &items[items.iter().position(|it| summary.may_have(it.0))?..];
+                }
                 let ((target, item), &start) = (items.first()?, edges.first()?);
                 if *target < start {
                     items = &items[gallop(items, |it| it.0 < start)..];
@@ -109,7 +161,7 @@ impl TargetFilter {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        size_of_val(&*self.0.edges)
+        size_of_val(&*self.0.edges) + size_of_val(&*self.0.summary.0)
     }
 }
 
@@ -155,6 +207,7 @@ impl From<Vec<u64>> for TargetFilter {
         edges.hash(&mut hasher);
         TargetFilter(Arc::new(Set {
             fingerprint: hasher.finish(),
+            summary: Summary::of(&edges),
             edges: edges.into(),
         }))
     }
@@ -183,6 +236,15 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_summary_hides_no_target(targets in vec(0..600_u64, 20..100), mut some in vec(0..600_u64, 0..120)) {
+            let filter = TargetFilter::from_iter(targets.iter().map(|&it| 2 * it..=2 * it + it % 2));
+            prop_assert!(!filter.0.summary.0.is_empty());
+            some.sort_unstable();
+            let items = Vec::from_iter(some.iter().map(|&it| (it, it)));
+            prop_assert!(filter.select(&items).eq(some.iter().filter(|&&it| filter.has(it))));
+        }
+
         #[test]
         fn it_acts_like_a_plain_list_of_ranges(a in ranges(), b in ranges(), mut some in vec(0..40_u64, 0..60)) {
             let [ours, theirs] = [&a, &b].map(|it| TargetFilter::from_iter(it.clone()));
