@@ -5,31 +5,43 @@ use std::ops::Range;
 use bgp::{Counts, Families, ListKind};
 use smallvec::SmallVec;
 
+/// A filter's slice seldom has more UPDATEs than this, so its end is first sought that near its start.
+const FEW_UPDATES: usize = 4;
+
 pub(super) struct ChunkIndex {
-    /// For each UPDATE and for the end: its offset, and the routes before that.
-    marks: Box<[(u32, u32)]>,
-    /// The numbers of UPDATEs in a row that have the same kind of list.
-    runs: SmallVec<[(Range<u32>, ListKind); 2]>,
+    /// For each UPDATE and for the end.
+    marks: Box<[Mark]>,
+    /// UPDATEs in a row that have the same kind of list, with the number of the one that follows them.
+    runs: SmallVec<[(ListKind, u32); 2]>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    offset: u32,
+    routes_before: u32,
+    run: u32,
 }
 
 impl ChunkIndex {
     /// None unless all messages are UPDATEs with one list of routes, as export's are.
     pub(super) fn of(chunk: &[u8], path_ids: Families) -> Option<ChunkIndex> {
-        let mut runs = SmallVec::<[(Range<u32>, ListKind); 2]>::new();
-        let (mut marks, mut end, mut routes) = (vec![(0, 0)], 0, 0);
+        let mut runs = SmallVec::<[(ListKind, u32); 2]>::new();
+        let (mut marks, mut next) = (Vec::new(), Mark::default());
         for (number, message) in (0..).zip(bgp::whole_messages(chunk)) {
-            let mut lists = 0;
+            let (mut lists, mark) = (0, next);
             bgp::for_each_list(message, path_ids, |kind, count| {
-                (lists, routes) = (lists + 1, routes + count);
+                (lists, next.routes_before) = (lists + 1, next.routes_before + count);
                 match runs.last_mut() {
-                    Some((numbers, last)) if *last == kind => numbers.end += 1,
-                    _ => runs.push((number..number + 1, kind)),
+                    Some((last, end)) if *last == kind => *end += 1,
+                    _ => runs.push((kind, number + 1)),
                 }
             });
             (lists == 1).then_some(())?;
-            end += message.len() as u32;
-            marks.push((end, routes));
+            next.offset += message.len() as u32;
+            let run = runs.len() as u32 - 1;
+            marks.push(Mark { run, ..mark });
         }
+        marks.push(next);
         let marks = marks.into();
         Some(ChunkIndex { marks, runs })
     }
@@ -37,29 +49,29 @@ impl ChunkIndex {
     /// Adds the UPDATEs between two offsets.
     #[inline]
     pub(super) fn count(&self, bytes: Range<u32>, counts: &mut Counts) {
-        let (first, end) = (self.number_at(bytes.start), self.number_at(bytes.end));
-        let skipped = self.runs.partition_point(|it| it.0.end <= first);
-        for (numbers, kind) in self.runs[skipped..]
-            .iter()
-            .take_while(|it| it.0.start < end)
-        {
-            let (first, end) = (numbers.start.max(first), numbers.end.min(end));
-            let routes = self.marks[end as usize].1 - self.marks[first as usize].1;
-            counts.add_updates(*kind, (end - first).into(), routes.into());
+        let mut first = self.number_at(bytes.start, 0);
+        let end = self.number_at(bytes.end, first);
+        while first < end {
+            let mark = self.marks[first];
+            let (kind, run_end) = self.runs[mark.run as usize];
+            let next = end.min(run_end as usize);
+            let routes = self.marks[next].routes_before - mark.routes_before;
+            counts.add_updates(kind, (next - first) as u64, routes.into());
+            first = next;
         }
     }
 
-    /// The number of the UPDATE that begins at `offset`.
+    /// The number of the UPDATE that begins at `offset`, which is no lower than `least`.
     #[inline]
-    fn number_at(&self, offset: u32) -> u32 {
-        let last = self.marks.len() - 1;
-        // Most slices are whole chunks.
-        let number = match offset {
-            0 => 0,
-            _ if offset >= self.marks[last].0 => last,
-            _ => self.marks.partition_point(|it| it.0 < offset),
-        };
-        number as u32
+    fn number_at(&self, offset: u32, least: usize) -> usize {
+        let (rest, last) = (&self.marks[least..], self.marks.len() - 1);
+        let near = (rest.iter().take(FEW_UPDATES + 1)).position(|it| it.offset >= offset);
+        match near {
+            Some(skipped) => least + skipped,
+            // Without filters, most slices are whole chunks.
+            None if offset >= self.marks[last].offset => last,
+            None => least + rest.partition_point(|it| it.offset < offset),
+        }
     }
 }
 
