@@ -79,6 +79,8 @@ pub(crate) struct Announcer {
     last_announced: [Option<Instant>; 2],
     /// By IP version.
     spread: [Spread; 2],
+    /// By IP version: until when the fabric may lack the route of an uplink that has dropped.
+    interrupted_until: [Option<Instant>; 2],
     has_sessions: bool,
     /// The next nudge and the last, while the fabric may still be changing its routes.
     nudges: Option<(Instant, Instant)>,
@@ -146,9 +148,10 @@ impl Announcer {
         self.hook.as_ref().is_some_and(|hook| hook.is_broken(now))
     }
 
-    /// Whether the hook may still be bringing the route to this node.
+    /// Whether the hook, or an uplink that has just dropped, may still be bringing the route to this node.
     pub(crate) fn is_route_moving(&self, ip: usize, now: Instant) -> bool {
         (self.hook.as_ref()).is_some_and(|hook| hook.is_moving(ip, now))
+            || self.interrupted_until[ip] > Some(now)
     }
 
     /// Whether a node that has a fault in the other IP version leaves this one to better nodes too.
@@ -249,6 +252,7 @@ impl Announcer {
         }
         for (ip, spread) in self.spread.iter_mut().enumerate() {
             let mut announcing = self.uplinks.iter().filter(|it| it.is_announcing());
+            let was_announced = *spread != Spread::Withdrawn;
             *spread = match *spread {
                 _ if !announcing.any(|it| it.terms.router.is_ipv4() == (ip == 0)) => {
                     Spread::Withdrawn
@@ -256,6 +260,15 @@ impl Announcer {
                 Spread::Withdrawn if self.has_sessions => Spread::Announced(now),
                 Spread::Withdrawn => Spread::Confirmed,
                 same => same,
+            };
+            let until = &mut self.interrupted_until[ip];
+            *until = match (was_announced, *spread != Spread::Withdrawn) {
+                // The node has given its route up, and the others draw its packets.
+                _ if self.allowed != Allowed::Everything => None,
+                // An uplink that stays down for longer is found as a fault.
+                (true, false) => Some(now + LONGEST_CONVERGENCE),
+                (false, true) if *until > Some(now) => Some(now + CONVERGENCE),
+                _ => *until,
             };
         }
     }

@@ -344,3 +344,18 @@ fn a_route_is_new_until_a_packet_follows_it_or_no_router_can_still_hold_it_back(
     rack.announcer.confirm([true, false]);
     assert!(!is_new_in(rack.pass(10), 0));
 }
+
+/// Bug 2740.
+#[test]
+fn the_route_of_an_uplink_that_has_dropped_is_moving_until_the_fabric_has_it_again() {
+    let is_moving = |rack: &mut Rack| rack.announcer.is_route_moving(0, rack.now);
+    let mut rack = Rack::new();
+    assert!(!is_moving(rack.open(65200, 3)));
+    rack.leased = false;
+    assert!(is_moving(rack.pass(10)));
+    rack.leased = true;
+    assert!(is_moving(rack.pass(500).pass(999)));
+    assert!(!is_moving(rack.pass(1)));
+    rack.node("a").draining = true;
+    assert!(!is_moving(rack.pass(10)));
+}
