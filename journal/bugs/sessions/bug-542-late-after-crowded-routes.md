@@ -49,3 +49,13 @@ Tables were then right 2.9 and 1.8 s after that attack, against 7.6 s before (si
 The whole audit's `all-at-once` failed at 260a25da and at 4b9042f1, on 16 to 20 cores beside other labs of the audit. In the same attack a restarted node was ready only after 44 s, or the stopping one had not left after a minute. No session ended, and no route was wrong or late.
 Four labs then ran that attack side by side on 20 cores, two with 0.2.0. It lasted 68 s in one of ours and 167 s in one of 0.2.0, and the other two were stopped after three minutes. So it is no regression.
 By reading, each copy and hand-over waits for a trip through queues that the attackers' least credit keeps seconds long. Nothing further was tried.
+
+## At f786a859
+
+The whole of `all-at-once` settled in time after every attack, on four calm cores, and failed only for [memory](../memory/bug-2682-uncounted-memory-outgrows-the-slack.md).
+This attack passed alone in two runs of two on three cores, where the cluster was whole 12 and 19 s after the last restart. By then most attackers had been closed for their paths.
+
+**A wrong guess** was that a shard's reader takes the attackers' churn for the size of their answers, and so asks one slot at a time. A trace showed expected answers of 7 KiB at most, in a window of 64.
+Lots of 20 shards took 0.4 to 2.6 s each, and slots' copies ended at about 30 a second.
+
+**It stays open.** In the growth attack on those three cores, of which the audit took one, the stopping node needed a minute to leave, and three healthy nodes were taken out.
