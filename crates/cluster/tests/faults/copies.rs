@@ -106,3 +106,24 @@ fn damaged_standbys_are_replaced_and_stay_in_service() {
     assert!(new.standbys.iter().all(|it| !old.standbys.contains(it)));
     assert_eq!(world.checker.tenures_ended, 0);
 }
+
+#[test]
+fn copies_are_renewed_in_few_maps_while_decisions_flow_and_export_is_slow() {
+    for (load, is_spaced) in [(Some(100), true), (None, false)] {
+        let mut world = World::running(6, 7);
+        world.load = load;
+        (0..6).for_each(|node| world.process(node).worker.health.interval = ms(30));
+        let leader = world.leader();
+        world.crash(world.followers()[0]);
+        world.run(ms(1500));
+        let mut maps = std::collections::BTreeMap::new();
+        world.wait("the copies", ms(20_000), |world| {
+            maps.entry(world.map(leader).version).or_insert(world.now);
+            world.status(leader).settled
+        });
+        // Each gap may have a move and a promotion.
+        let times = Vec::from_iter(maps.into_values().skip(1));
+        let shortest = times.windows(3).map(|it| it[2] - it[0]).min().unwrap();
+        assert_eq!(shortest >= ms(400), is_spaced, "{shortest:?}");
+    }
+}

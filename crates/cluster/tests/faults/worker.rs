@@ -30,6 +30,8 @@ pub(crate) struct Health {
     pub(crate) lagging: bool,
     /// It takes in each decision this much later.
     pub(crate) delay: Duration,
+    /// Its advertisement interval.
+    pub(crate) interval: Duration,
     pub(crate) copies_no_table: bool,
     /// The copies that it begins as an owner never end.
     pub(crate) copies_hang: bool,
@@ -191,7 +193,7 @@ impl Worker {
         }
         let seen = self.map.as_ref().map_or(MapVersion(0), |map| map.version);
         let mut requests = vec![Request::Progress(Progress {
-            interval: std::time::Duration::ZERO,
+            interval: self.health.interval,
             applied: self.applied,
             table_complete: self.copying_since.is_none() && !self.health.disowns_table,
             snapshot: self.snapshot,
