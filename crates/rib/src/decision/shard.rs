@@ -486,6 +486,7 @@ impl<F: TableFormat> Shard<F> {
     ) {
         let (mut reviewed, is_deciding) = (0, self.is_deciding());
         while reviewed < REVIEWED_PATHS
+            && !review.has_found_enough(&store.sweeps)
             && let Some(ref key) = review.left.pop()
         {
             if review.left.len().is_multiple_of(ROUTES_AHEAD) {

@@ -5,7 +5,7 @@
 //! and at export. So the caller says how many may go, and the next shard is reviewed when they have.
 
 use super::{Shards, dirty_queue::DirtyQueue};
-use crate::{family::TableFormat, tables::each_table};
+use crate::{family::TableFormat, limits::RANKED_PER_SLICE, tables::each_table};
 
 /// A walk over a shard's routes, which is done in slices.
 #[derive(Clone)]
@@ -25,16 +25,27 @@ impl<F: TableFormat> Review<F> {
         self.left.is_empty()
     }
 
+    /// Whether its routes are queued a few at a time, as the walk finds them. A hurried review has no other pace,
+    /// and changes would wait until every route of the shards that were taken over had been ranked.
+    fn is_piecemeal(&self, sweeps: &Sweeps) -> bool {
+        self.ranked && self.thorough && sweeps.is_hurried
+    }
+
+    /// Whether this slice has found all the routes that it may.
+    pub(super) fn has_found_enough(&self, sweeps: &Sweeps) -> bool {
+        self.is_piecemeal(sweeps) && self.differing.len() >= RANKED_PER_SLICE
+    }
+
     /// Queues as many of the routes that differ as `sweeps` allow, with those of one decision side by
     /// side, so that they share a batch. Returns whether the review is over.
     pub(super) fn release(&mut self, sweeps: &mut Sweeps, dirty_queue: &mut DirtyQueue<F>) -> bool {
-        if !self.is_walked() {
+        if !self.is_walked() && !self.is_piecemeal(sweeps) {
             return false;
         }
         let rest = self.differing.len().saturating_sub(sweeps.room());
         sweeps.changed += (self.differing.len() - rest) as u64;
         (dirty_queue.changed).extend(self.differing.drain(rest..).rev().map(|(_, key)| key));
-        rest == 0 && sweeps.room() > 0
+        self.is_walked() && rest == 0 && sweeps.room() > 0
     }
 }
 

@@ -58,3 +58,25 @@ fn a_withdrawal_on_its_way_to_the_table_is_not_forgotten_by_loading_the_rest() {
     owner.send(&from, to, Some(&through(&[1])));
     assert!(owner.settle() == 1 && owner.best(to).is_some());
 }
+
+#[test]
+fn a_change_does_not_wait_until_the_routes_that_were_taken_over_have_been_ranked() {
+    let mut owner = Owner::with("[group.two]\nrole = 'client'\nadd_path.send = 2");
+    let from = source(Role::Client, 1);
+    let all = Vec::from_iter((0..40).map(|at| prefix(&format!("20.0.0.{at}/32"))));
+    let shard = shard_of(all[0]);
+    (all.iter()).for_each(|&to| owner.send(&from, to, Some(&through(&[1]))));
+    owner.settle();
+    owner.shards.begin_barrier_report(&owner.table);
+    pass_barrier(&mut owner);
+    owner.settle();
+    owner.shards.stand_by(shard);
+    owner.shards.activate(shard, &owner.table);
+    let mut slices = 0;
+    while owner.shards.has_work() {
+        owner.decide(2);
+        assert!(owner.shards.backlog() <= 2);
+        slices += 1;
+    }
+    assert!(slices >= all.len() / 2, "the routes were not reviewed");
+}
