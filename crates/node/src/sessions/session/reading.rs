@@ -60,7 +60,7 @@ impl ReadingMeter {
         &mut self,
         tick: Tick,
         (sample, stalls): (Sample, u32),
-        written: u64,
+        (written, follows_milestones): (u64, bool),
         fsm: &mut Fsm,
     ) {
         let (now, before) = (tick.now, self.verdict);
@@ -90,7 +90,7 @@ impl ReadingMeter {
             true => (self.full_for + tick.length()).min(2 * SLOW_AFTER),
             false => self.full_for.saturating_sub(4 * tick.length()),
         };
-        if self.verdict == Reading::Prompt && self.full_for >= SLOW_AFTER {
+        if self.verdict == Reading::Prompt && (self.full_for >= SLOW_AFTER || follows_milestones) {
             self.verdict = Reading::Steady;
         }
         self.has_caused_backlog = matches!(self.verdict, Reading::Steady | Reading::Slow)
