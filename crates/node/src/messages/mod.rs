@@ -127,6 +127,8 @@ pub(crate) enum ToSessions {
     Passed(Work, Passed),
     /// The round trip to the farthest node has changed to this.
     Distance(std::time::Duration),
+    /// Routes take so much too long through this node, so [copies](crate::flow::copying) pause.
+    Lateness(std::time::Duration),
     /// A pacing token waits until the group has sent the Loc-RIB up to here.
     AwaitExport(LogIndex),
     /// Deciding measures the export debt.

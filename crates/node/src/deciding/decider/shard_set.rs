@@ -92,6 +92,7 @@ pub(crate) struct ShardSet {
     /// When the next outdated shard is read again, however busy the others are.
     next_renewal: Option<Instant>,
     background: Background,
+    pub(crate) pauses: copying::Pauses,
     /// Shards are alike, so a slot's last answer in a series of background reads tells the size of its next.
     answers: BTreeMap<SlotId, AnswerSize>,
 }
@@ -333,9 +334,16 @@ impl ShardSet {
     }
 
     /// Asks the next slots of the background reads, as far as their answers fit the [window](copying).
-    pub(super) fn continue_background_reads(&mut self, view: &View, mesh: &mut Mesh) {
-        if self.reading.values().all(|it| it.unasked.is_empty()) {
-            return;
+    /// Returns when to go on, if they pause.
+    pub(super) fn continue_background_reads(
+        &mut self,
+        view: &View,
+        mesh: &mut Mesh,
+        now: Instant,
+    ) -> Option<Instant> {
+        (self.reading.values()).find(|it| !it.unasked.is_empty())?;
+        if let end @ Some(_) = self.pauses.end(now) {
+            return end;
         }
         let window_bytes = copying::window_bytes(mesh.longest_round_trip());
         let expected =
@@ -350,13 +358,15 @@ impl ShardSet {
             while let Some(&slot) = reading.unasked.last() {
                 let size = self.answers.entry(slot).or_default();
                 if asked_bytes > 0 && asked_bytes + expected(size) > window_bytes {
-                    return;
+                    return None;
                 }
+                self.pauses.note_bytes(size.last_bytes.unwrap_or(0), now);
                 (asked_bytes, size.fed_bytes) = (asked_bytes + expected(size), 0);
                 reading.unasked.pop();
                 reading.ask((slot, shard), Wanted::Routes, view, mesh);
             }
         }
+        None
     }
 
     /// Ends the background reads that are over, and tells the log. Without `has_room` for them, it

@@ -7,12 +7,14 @@ use cluster::{Credit, Holder, MapVersion, NodeId, SlotId};
 use super::order::Order;
 use super::record::Batch;
 use crate::bus::Bus;
+use crate::flow::copying::Pauses;
 use crate::messages::{Demand, EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
 
 #[derive(Default)]
 pub(crate) struct Links {
     /// The version of the group's map.
     pub(crate) seen: MapVersion,
+    pub(crate) copy_pauses: Pauses,
     last_ticket: Ticket,
     gauges: BTreeMap<NodeId, Gauge>,
     messages: Vec<ToReplication>,

@@ -129,7 +129,15 @@ impl Owner {
             if !self.followers.contains(joiner) {
                 return false;
             }
-            more |= self.send_routes(catch_up, busy.contains(&joiner.node), links, now);
+            // A sole copy cannot afford to give way.
+            let is_paused =
+                links.copy_pauses.end(now).is_some() && !view.slot(self.id()).standbys.is_empty();
+            more |= self.send_routes(
+                catch_up,
+                is_paused || busy.contains(&joiner.node),
+                links,
+                now,
+            );
             busy.extend((!catch_up.sessions.is_empty()).then_some(joiner.node));
             while catch_up.sessions.is_empty() && self.followers.has_sent(joiner, catch_up.last) {
                 let (stage, last) = match catch_up.stage {
@@ -233,6 +241,7 @@ impl Owner {
             if let Some((order, bytes)) = self.next_routes(catch_up) {
                 catch_up.last = self.followers.send_copy(to, order, links);
                 catch_up.under_way.push_back((catch_up.last, bytes));
+                links.copy_pauses.note_bytes(bytes, now);
                 waiting += bytes;
                 budget = budget.saturating_sub(bytes);
                 catch_up.unmarked_bytes += bytes;

@@ -339,7 +339,10 @@ impl Slots {
         more |= self.follow_input() | self.deferred_free.step();
         match more || has_committed || guard::has_hung() {
             true => Some(now),
-            false => earliest(deadline, self.feeder.is_queue_full().then(|| now + RETRY)),
+            false => {
+                let retry = self.feeder.is_queue_full().then(|| now + RETRY);
+                earliest(earliest(deadline, retry), self.links.copy_pauses.end(now))
+            }
         }
     }
 
