@@ -64,8 +64,8 @@ All three reached their time limits before any death. In the first, two healthy 
 
 ## What is left
 
-- Copies yield on a link, but not for processors. On four full cores, before the link had shares, the slowest changes went from 0.15 s to about 1 s for as long as copies were made. A cap on their rate under churn is untried.
-- A slow reader should keep its milestones when its slot moves.
+[A trace at full size](after-a-death.md) later found that the maps cost most, and made copies yield.
+
 - A dead node's update groups go to two nodes, until slots are evened out five seconds later.
 - Clients may wait longer while a node returns behind a very narrow link. In `narrow_joiner_keeps_promises.py`, at 3 Mbit/s on busy cores, the longest pause was 3.8 to 5.3 s in five returns of six, against 0.5 to 3.8 s (median 1.7) at 2ac45ee2.
-  The cause was not traced. No session ended in three runs, while 2ac45ee2 lost some in two of three.
+  That is [bug 2620](bugs/flow/bug-2620-long-pauses-beside-a-narrow-joiner.md). No session ended in three runs, while 2ac45ee2 lost some in two of three.

@@ -26,7 +26,7 @@ That the wait could end with the first byte that came again. Linux resends one s
 **It is now a stated limit,** and `max_restart_time` caps its cost (`a_group_caps_the_restart_time`, `HOW=cap restart_time_and_long_messages`). The cap is applied when the OPENs are agreed, so every copy has it, and it changes only for new connections.
 The argument that no fix exists holds where the Cease died with the ingress node. Where only the owner dies, a fix does exist, which is to keep a window of every connection's input at the ingress node. It is declined for its cost, and as it leaves the first case.
 
-**The owner's death is now fixed.** The ingress node keeps up to 72 KiB more for each slot, and replays them for a peer that has reset (`all_that_a_peer_has_sent_before_its_reset_is_replayed`).
+**The owner's death is now fixed.** The ingress node keeps up to 72 KiB more for each slot, and replays them for a peer that has reset, and [now for any](../sessions/bug-2741-reset-just-after-a-move.md).
 It already copied every frame of up to 9 KiB, so the cost is the copying of longer ones, and at most 18 MiB for each buffer. `DOOR=1` stays a limit.
 
 **Its cost in time.** `ReplayBuffer::note` was built alone, before commit 25d974f2 and now, and given 500,000 frames of 1,260 peers, alternately, on a busy machine. These are nanoseconds of processor time for a frame. No whole cluster was timed for this change alone.

@@ -2,7 +2,8 @@
 """narrow_joiner_keeps_promises.py [MBIT_S]: a node returns behind a narrow link, while routes change faster than that can carry their passes.
 
 No session with a hold time of 3 s may end (I12). Once the routes rest, all tables must be right in 30 s, with the link still narrow (P3).
-A node that was only paused does the same. After each, another node dies. Its number names no bug."""
+A node that was only paused does the same. After each, another node dies. Its number names no bug.
+MOST_PAUSE=S also fails if a client hears nothing for longer (bug 2620)."""
 
 import os
 import sys
@@ -20,6 +21,8 @@ def check(lab: Lab) -> list[str]:
 
     def judge(what: str) -> None:
         found.extend(f"{what}: {it}" for it in load.verdict())
+        if load.longest_pause > float(os.environ.get("MOST_PAUSE", "inf")):
+            found.append(f"{what}: a client heard nothing for {load.longest_pause:.1f} s")
         say(f"{what}: longest pause {load.longest_pause:.1f} s; settled: {(cluster(lab) or {}).get('settled')}", found)
 
     for node, begin, end in (1, "kill", "restart"), (2, "pause", "resume"):
