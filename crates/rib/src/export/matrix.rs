@@ -2,19 +2,26 @@
 //!
 //! A *column* stands for the groups that take the same paths: one ranking, to one depth. A decision has a *cell* in each
 //! column, and equal selections have equal cells, in whichever decisions they are. So one comparison tells whether a route
-//! has changed for a group, and for most it has not. Each path has a number, under which a policy's result is kept.
+//! has changed for a group, and for most it has not. Each path has a number, under which each policy's result is kept.
+//!
+//! A route that flaps has many fallbacks, and few peers are ever due one. So cells are found only when they are asked for.
+
+mod changes;
 
 use std::{hash::BuildHasher, ops::Range, sync::Arc};
 
 use arrayvec::ArrayVec;
-use bgp::{Attributes, Payload};
+use bgp::{Attributes, Dialect, Payload, Route};
 use config::{Destination, LocationId};
 use foldhash::fast::FixedState;
+use guard::Quarantine;
 use hashbrown::{HashMap, HashTable};
-use smallvec::SmallVec;
 
+pub(super) use self::changes::Change;
+use self::changes::Listed;
 use super::{
     draft::{Draft, FormNumber},
+    encoder::AMPLE_ROOM,
     rows::{Level, ROW_BYTES, SKIMMED_PER_READ},
     update_group::{Admitted, UpdateGroup},
 };
@@ -23,8 +30,13 @@ use crate::{Path, family::TableFormat, secret::SecretHash};
 /// Bit `n` is for group `n`.
 pub(super) type GroupSet = u64;
 
+#[inline]
+pub(super) fn set_of(some: &Range<usize>) -> GroupSet {
+    GroupSet::MAX >> (GroupSet::BITS as usize - some.len()) << some.start
+}
+
 /// What finding one cell costs, as so many bytes read.
-const CELL_BYTES: usize = 8;
+pub(super) const CELL_BYTES: usize = 8;
 
 /// So many lists and paths of the decision in hand are found again without a hash.
 const REMEMBERED: usize = 16;
@@ -45,6 +57,8 @@ pub(super) struct Cell {
 }
 
 impl Cell {
+    const UNKNOWN: Cell = Cell { start: 1, end: 0 };
+
     #[inline]
     pub(super) fn picks(self) -> Range<usize> {
         self.start as usize..self.end as usize
@@ -57,48 +71,71 @@ struct Column<'a> {
     groups: GroupSet,
 }
 
-/// What the last policy has made of a path.
-#[derive(Clone)]
-enum Sent {
-    Not,
-    AsStored,
+/// The attributes with which a path is sent.
+#[derive(Clone, Copy)]
+pub(super) enum Sent<'a> {
+    AsStored(&'a [u8]),
     /// In [`Matrix::rewritten`].
-    Rewritten(Range<u32>),
+    Rewritten {
+        start: u32,
+        end: u32,
+    },
+}
+
+/// What a policy has made of a path, for some class of key.
+#[derive(Clone, Copy)]
+struct PolicyResult<'a> {
+    class: u64,
+    sent: Option<Sent<'a>>,
+    /// It is sent, and leaves [`AMPLE_ROOM`].
+    is_short: bool,
 }
 
 struct Numbered<'a> {
     path: Path<'a>,
-    /// For this class of key, and this count of policies.
-    sent: (u64, u32, Sent),
-    /// In the part with this number.
-    form: (u32, Option<FormNumber>),
+    /// Where its results begin in [`Matrix::results`], once a policy has seen it.
+    results: Option<u32>,
+    /// In the part with this number, and for this class of key.
+    form: (u32, u64, Option<FormNumber>),
 }
 
 pub(super) struct Matrix<'a, P> {
     groups: &'a [Arc<UpdateGroup>],
     columns: Vec<Column<'a>>,
-    /// By group.
+    quarantine: &'a Quarantine,
+    /// Both by group. Groups that make the same of any path have one policy here.
     column_of: Vec<u8>,
-    /// Where the cells of each decision begin.
-    decisions: HashMap<(u32, P), u32, FixedState>,
+    policy_of: Vec<u8>,
+    policies: usize,
+    /// Where the cells of each decision begin, and the groups for which those are known.
+    decisions: HashMap<(u32, P), (u32, GroupSet), FixedState>,
     cells: Vec<Cell>,
     picks: Vec<Pick<P>>,
     selections: HashTable<(u32, Cell)>,
     paths: Vec<Numbered<'a>>,
     numbers: HashTable<(u32, u32)>,
-    /// The group of the part that is being encoded, and counts of the parts and their policies so far.
-    group: usize,
+    /// The group of the part that is being encoded, and a count of the parts so far.
+    pub(super) group: usize,
     parts: u32,
-    policies: u32,
+    /// By path and then by policy.
+    results: Vec<Option<PolicyResult<'a>>>,
+    /// By group, and in the order of the rows.
+    listed: Vec<Vec<Listed<'a, P>>>,
     rewritten: Vec<u8>,
     scratch: Attributes,
+    /// The path whose attributes `scratch` has, unedited.
+    parsed: Option<u32>,
     /// Its work, as so many bytes read.
     pub(super) read: usize,
 }
 
 impl<'a, P: Payload> Matrix<'a, P> {
     /// One for about so many decisions.
-    pub(super) fn new(groups: &'a [Arc<UpdateGroup>], decisions: usize) -> Self {
+    pub(super) fn new(
+        groups: &'a [Arc<UpdateGroup>],
+        quarantine: &'a Quarantine,
+        decisions: usize,
+    ) -> Self {
         let (mut columns, mut column_of) = (Vec::<Column>::new(), vec![0; groups.len()]);
         let mut numbers = Vec::from_iter(0..groups.len());
         numbers.sort_by_key(|&number| groups[number].selection());
@@ -109,8 +146,23 @@ impl<'a, P: Payload> Matrix<'a, P> {
                 groups: alike.iter().map(|number| 1 << number).sum(),
             });
         }
+        let mut policies = Vec::new();
+        let policy_of = Vec::from_iter(groups.iter().map(|group| {
+            // Path ids take no room from attributes.
+            let dialect = Dialect {
+                add_path_out: Default::default(),
+                ..*group.dialect()
+            };
+            let own = (group.form_class(), dialect);
+            let known = policies.iter().position(|policy| *policy == own);
+            policies.extend(known.is_none().then_some(own));
+            known.unwrap_or(policies.len() - 1) as u8
+        }));
         Matrix {
             groups,
+            quarantine,
+            policy_of,
+            policies: policies.len(),
             decisions: HashMap::with_capacity_and_hasher(decisions, FixedState::default()),
             cells: Vec::with_capacity(decisions * columns.len()),
             picks: Vec::with_capacity(2 * decisions),
@@ -121,51 +173,44 @@ impl<'a, P: Payload> Matrix<'a, P> {
             column_of,
             group: 0,
             parts: 0,
-            policies: 0,
+            results: Vec::new(),
+            listed: vec![Vec::new(); groups.len()],
             rewritten: Vec::new(),
             scratch: Attributes::default(),
+            parsed: None,
             read: 0,
         }
     }
 
-    /// The groups whose peers may be due something else after the levels `new` than after `old`.
-    /// A fallback adds nothing for a group that takes the same of the level before it.
-    pub(super) fn changed(&mut self, [old, new]: [&[Level<'a, P>]; 2]) -> GroupSet {
-        let mut rows = SmallVec::<[usize; 16]>::new();
-        for level in old.iter().chain(new) {
-            rows.push(self.row(level));
-        }
-        self.read += rows.len() * self.columns.len();
-        let (old, new) = rows.split_at(old.len());
-        let mut changed = 0;
-        for (at, column) in self.columns.iter().enumerate() {
-            if !are_alike(old, new, &self.cells[at..]) {
-                changed |= column.groups;
-            }
-        }
-        changed
-    }
-
-    /// Where the cells of a decision begin.
+    /// Where the cells of a decision begin. Those of these groups are then known.
     #[inline]
-    pub(super) fn row(&mut self, level: &Level<'a, P>) -> usize {
+    pub(super) fn row(&mut self, level: &Level<'a, P>, groups: GroupSet) -> usize {
         let next = self.cells.len();
         let name = (level.id, level.choice.payload);
-        let row = *self.decisions.entry(name).or_insert(next as u32) as usize;
+        let (row, known) = self.decisions.entry(name).or_insert((next as u32, 0));
+        let (row, lacking) = (*row as usize, groups & !*known);
+        *known |= groups;
         if row == next {
-            self.add_row(level);
+            self.read += ROW_BYTES;
+            self.cells.resize(next + self.columns.len(), Cell::UNKNOWN);
+        }
+        if lacking != 0 {
+            self.find_cells(row, level, lacking);
         }
         row
     }
 
-    fn add_row(&mut self, Level { choice, .. }: &Level<'a, P>) {
+    fn find_cells(&mut self, row: usize, Level { choice, .. }: &Level<'a, P>, groups: GroupSet) {
         guard::progress();
-        self.read += ROW_BYTES + CELL_BYTES * self.columns.len();
         // Most locations share a list with others, and most lists a path.
         let mut lists = ArrayVec::<([usize; 2], Cell), REMEMBERED>::new();
         let mut numbers = ArrayVec::<(*const u8, u32), REMEMBERED>::new();
         let mut last: Option<(LocationId, usize)> = None;
         for at in 0..self.columns.len() {
+            if self.columns[at].groups & groups == 0 || self.cells[row + at] != Cell::UNKNOWN {
+                continue;
+            }
+            self.read += CELL_BYTES;
             let group = self.columns[at].group;
             let (ranking, depth, has_ids) = group.selection();
             let list = match last {
@@ -177,7 +222,7 @@ impl<'a, P: Payload> Matrix<'a, P> {
             if let Some(&(_, cell)) =
                 (lists.iter()).find(|it| it.0[0] == name[0] && it.0[1] == name[1])
             {
-                self.cells.push(cell);
+                self.cells[row + at] = cell;
                 continue;
             }
             let start = self.picks.len();
@@ -197,7 +242,7 @@ impl<'a, P: Payload> Matrix<'a, P> {
             }
             let cell = self.end_cell(start);
             _ = lists.try_push((name, cell));
-            self.cells.push(cell);
+            self.cells[row + at] = cell;
         }
     }
 
@@ -211,8 +256,8 @@ impl<'a, P: Payload> Matrix<'a, P> {
         if number as usize == self.paths.len() {
             self.paths.push(Numbered {
                 path,
-                sent: (0, 0, Sent::Not),
-                form: (0, None),
+                results: None,
+                form: (0, 0, None),
             });
         }
         number
@@ -239,7 +284,9 @@ impl<'a, P: Payload> Matrix<'a, P> {
 
     #[inline]
     pub(super) fn cell(&self, row: usize, group: usize) -> Cell {
-        self.cells[row + usize::from(self.column_of[group])]
+        let cell = self.cells[row + usize::from(self.column_of[group])];
+        assert!(cell != Cell::UNKNOWN, "its row was asked for");
+        cell
     }
 
     #[inline]
@@ -248,78 +295,116 @@ impl<'a, P: Payload> Matrix<'a, P> {
         (pick, self.paths[pick.path as usize].path)
     }
 
-    /// Says that the next part is encoded under the rules of this group. The last policy's results are kept if it is the same.
+    /// Says that the next part is encoded under the rules of this group.
     pub(super) fn begin_part(&mut self, group: usize) {
-        let [last, next] = [self.group, group].map(|it| self.groups[it].form_class());
-        if self.parts == 0 || last != next {
-            self.policies += 1;
-            self.rewritten.clear();
-        }
         (self.group, self.parts) = (group, self.parts + 1);
     }
 
     /// What the present part's group takes of a decision.
     #[inline]
     pub(super) fn selection(&mut self, level: &Level<'a, P>) -> Cell {
-        let row = self.row(level);
+        let row = self.row(level, 1 << self.group);
         self.cell(row, self.group)
+    }
+
+    /// What a group makes of a path to a key of some class.
+    #[inline]
+    fn result<F: TableFormat>(
+        &mut self,
+        path: u32,
+        group: usize,
+        (key, class): (&F::Key, u64),
+    ) -> PolicyResult<'a> {
+        let first = *self.paths[path as usize].results.get_or_insert_with(|| {
+            let first = self.results.len();
+            self.read += self.policies * CELL_BYTES;
+            self.results.resize(first + self.policies, None);
+            first as u32
+        });
+        let at = first as usize + usize::from(self.policy_of[group]);
+        let known = self.results[at].filter(|result| result.class == class);
+        known.unwrap_or_else(|| {
+            let group = &*self.groups[group];
+            let sent = self.run_policy::<F>(path, group, key);
+            let room = |sent| Route::<F>::room(group.family(), self.bytes(sent), group.dialect());
+            let is_short = sent.is_some_and(|sent| room(sent) >= AMPLE_ROOM);
+            *self.results[at].insert(PolicyResult {
+                class,
+                sent,
+                is_short,
+            })
+        })
+    }
+
+    fn run_policy<F: TableFormat>(
+        &mut self,
+        number: u32,
+        group: &UpdateGroup,
+        key: &F::Key,
+    ) -> Option<Sent<'a>> {
+        guard::progress();
+        group.may_send::<F>(key).then_some(())?;
+        let (path, mut is_parsed) = (
+            self.paths[number as usize].path,
+            self.parsed == Some(number),
+        );
+        let scratch = (&mut self.scratch, &mut is_parsed);
+        let admitted = group.admit_parsed(Destination::of::<F>(key), &path, scratch);
+        self.parsed = is_parsed.then_some(number);
+        let start = self.rewritten.len();
+        let sent = admitted.map(|admitted| match admitted {
+            Admitted::AsStored => Sent::AsStored(path.attrs),
+            Admitted::Rewritten => {
+                self.scratch.write(&mut self.rewritten);
+                let (start, end) = (start as u32, self.rewritten.len() as u32);
+                Sent::Rewritten { start, end }
+            }
+        });
+        self.read += group.cost_of_attributes(path.attrs.len().max(self.rewritten.len() - start));
+        sent
+    }
+
+    #[inline]
+    fn bytes(&self, sent: Sent<'a>) -> &[u8] {
+        match sent {
+            Sent::AsStored(attrs) => attrs,
+            Sent::Rewritten { start, end } => &self.rewritten[start as usize..end as usize],
+        }
+    }
+
+    /// A new form in a draft, with the work that it is to take there.
+    #[inline]
+    pub(super) fn add_form<F: TableFormat>(
+        &self,
+        sent: Sent<'a>,
+        draft: &mut Draft<'a, F>,
+    ) -> (FormNumber, usize) {
+        let bytes = self.bytes(sent);
+        let form = match sent {
+            Sent::AsStored(attrs) => draft.stored_form(attrs),
+            Sent::Rewritten { .. } => draft.own_form(|out| out.extend_from_slice(bytes)),
+        };
+        (form, bytes.len() / SKIMMED_PER_READ)
     }
 
     /// The form in the present part's draft of a path to a key of some class, unless the path is hidden.
     #[inline]
     pub(super) fn form<F: TableFormat>(
         &mut self,
-        path: u32,
+        number: u32,
         (key, class): (&F::Key, u64),
         draft: &mut Draft<'a, F>,
     ) -> Option<FormNumber> {
-        let Numbered { path, sent, form } = &mut self.paths[path as usize];
-        if (sent.0, sent.1) != (class, self.policies) {
-            let (group, start) = (&self.groups[self.group], self.rewritten.len());
-            let made = match group.admit(Destination::of::<F>(key), path, &mut self.scratch) {
-                None => Sent::Not,
-                Some(Admitted::AsStored) => Sent::AsStored,
-                Some(Admitted::Rewritten) => {
-                    self.scratch.write(&mut self.rewritten);
-                    Sent::Rewritten(start as u32..self.rewritten.len() as u32)
-                }
-            };
-            let longer = path.attrs.len().max(self.rewritten.len() - start);
-            self.read += group.cost_of_attributes(longer);
-            (*sent, form.0) = ((class, self.policies, made), 0);
+        let known = self.paths[number as usize].form;
+        if (known.0, known.1) == (self.parts, class) {
+            return known.2;
         }
-        if form.0 != self.parts {
-            let number = match &sent.2 {
-                Sent::Not => None,
-                Sent::AsStored => Some(draft.stored_form(path.attrs)),
-                Sent::Rewritten(Range { start, end }) => {
-                    let bytes = &self.rewritten[*start as usize..*end as usize];
-                    self.read += bytes.len() / SKIMMED_PER_READ;
-                    Some(draft.own_form(|out| out.extend_from_slice(bytes)))
-                }
-            };
-            *form = (self.parts, number);
-        }
-        form.1
+        let sent = self.result::<F>(number, self.group, (key, class)).sent;
+        let (form, read) = sent.map(|sent| self.add_form(sent, draft)).unzip();
+        self.read += read.unwrap_or(0);
+        self.paths[number as usize].form = (self.parts, class, form);
+        form
     }
-}
-
-/// Whether two lists of offsets lead to the same cells, if repeats count once.
-#[inline]
-fn are_alike(mut old: &[usize], mut new: &[usize], cells: &[Cell]) -> bool {
-    while let Some(&first) = old.first() {
-        let repeats = |side: &[usize]| {
-            side.iter()
-                .take_while(|&&at| cells[at] == cells[first])
-                .count()
-        };
-        let in_new = repeats(new);
-        if in_new == 0 {
-            return false;
-        }
-        (old, new) = (&old[repeats(old)..], &new[in_new..]);
-    }
-    new.is_empty()
 }
 
 #[inline]

@@ -202,7 +202,7 @@ impl Pull<'_> {
         {
             return Some((verdict.clone(), span));
         }
-        let work = self.steps.may_spend(Work::Bulk).then_some(Work::Bulk)?;
+        let work = self.steps.may_take_a_stride().then_some(Work::Bulk)?;
         let ends = source.page_ends(range, [past.view.index, until], self.limits.step_changes);
         let mut span = Span::new(range.start, common_end(&ends));
         self.note_scan(lane, span);

@@ -13,6 +13,9 @@ use crate::{
     warm::warm,
 };
 
+/// Few peers are due a route's older fallbacks, so those are seldom read.
+const WARMED_LEVELS: usize = 2;
+
 /// A route's decision, or one of its fallbacks.
 #[derive(Clone, Copy)]
 pub(super) struct Level<'t, P> {
@@ -60,13 +63,14 @@ impl<'t, F: TableFormat> Rows<'t, F> {
         table.warm_fallbacks(runs().flat_map(|run| &run[0].1));
         let (mut ids, mut last) = (Vec::with_capacity(routes.len()), None);
         let (mut old, mut new) = (None, 0..0);
-        let mut rows = Vec::with_capacity(routes.len());
+        let (mut rows, mut newest) = (Vec::with_capacity(routes.len()), Vec::new());
         for ((key, bucket, period), values) in routes {
             if last.as_ref() != Some(&values) {
                 last = Some(values);
                 let mut list = |value| {
                     let first = ids.len() as u32;
                     (table.levels(value)).for_each(|(id, &payload)| ids.push((id, payload)));
+                    newest.extend((first as usize..ids.len()).take(WARMED_LEVELS));
                     first..ids.len() as u32
                 };
                 old = (!values[0].is_shed()).then(|| list(&values[0]));
@@ -88,8 +92,8 @@ impl<'t, F: TableFormat> Rows<'t, F> {
                 payload,
             },
         }));
-        table.warm(ids.iter().map(|it| it.0));
-        warm(levels.iter().map(|it| it.choice.decision.touch_lists()));
+        table.warm(newest.iter().map(|&at| ids[at].0));
+        warm((newest.iter()).map(|&at| levels[at].choice.decision.touch_lists()));
         Rows {
             rows,
             levels,
@@ -127,6 +131,9 @@ pub(super) const ROW_BYTES: usize = 64;
 
 /// Hashing or comparing so many bytes costs about as much as running a policy over one.
 pub(super) const SKIMMED_PER_READ: usize = 8;
+
+/// Writing a byte takes as long as reading so many.
+pub(super) const READ_PER_WRITTEN: usize = 4;
 
 /// The work that has gone into some chunks.
 #[derive(Clone, Copy, Default)]
@@ -168,7 +175,7 @@ impl Cost {
 
     /// The time that it takes, as so many bytes written.
     pub(super) fn bytes(self) -> usize {
-        self.written.max(self.read / 4)
+        self.written.max(self.read / READ_PER_WRITTEN)
     }
 }
 

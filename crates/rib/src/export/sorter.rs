@@ -7,7 +7,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bgp::{Attributes, Route};
+use bgp::{Attributes, Payload};
 use config::Destination;
 use foldhash::fast::FixedState;
 use guard::Quarantine;
@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    matrix::{Cell, GroupSet, Matrix},
+    matrix::{CELL_BYTES, Cell, Change, GroupSet, Matrix, set_of},
     rows::{Level, Row, Rows},
     update_group::UpdateGroup,
 };
@@ -44,10 +44,6 @@ fn differences<T: PartialEq>(
     })
 }
 
-fn set_of(some: &Range<usize>) -> GroupSet {
-    GroupSet::MAX >> (GroupSet::BITS as usize - some.len()) << some.start
-}
-
 /// The bits between some neighbouring groups.
 fn among(some: &Range<usize>) -> Differences {
     ((1 << (some.len() - 1)) - 1) << some.start
@@ -63,6 +59,11 @@ pub(super) struct Sorter<'a> {
     policies: Differences,
     /// Whether the policies can differ over one route and agree over another.
     by_key: bool,
+    ignore_keys: bool,
+    /// By group, for [`Matrix::listed`].
+    cursors: Vec<usize>,
+    /// The number of the last row, and its differences.
+    last: Option<(usize, Differences)>,
     of_classes: HashMap<u64, Differences, FixedState>,
     /// These two are also by the class of key.
     of_decisions: HashMap<(u32, u64), Differences, FixedState>,
@@ -88,6 +89,9 @@ impl<'a> Sorter<'a> {
             rankings: differences(groups, UpdateGroup::ranking),
             policies,
             by_key: policies != 0 && groups.iter().any(|g| g.policy().is_selective()),
+            ignore_keys: groups.iter().all(|group| group.ignores_keys()),
+            cursors: vec![0; groups.len()],
+            last: None,
             of_classes: HashMap::default(),
             of_decisions: HashMap::default(),
             of_paths: HashMap::default(),
@@ -103,17 +107,27 @@ impl<'a> Sorter<'a> {
     pub(super) fn add<F: TableFormat>(
         &mut self,
         (rows, number): (&Rows<'a, F>, usize),
-        changed: GroupSet,
+        change: Change,
         matrix: &mut Matrix<'a, F::Payload>,
     ) {
-        let (all, changed) = (0..self.groups.len(), changed >> self.first);
+        let (all, changed) = (0..self.groups.len(), change.groups >> self.first);
         if changed & set_of(&all) == 0 {
             return;
         }
-        let differences = match self.rankings | self.policies {
-            0 => 0,
-            _ => self.of_row(rows, &rows.rows[number], matrix),
+        let row = &rows.rows[number];
+        let repeats = |last: &Row<F>| {
+            (&last.old, &last.new) == (&row.old, &row.new)
+                && self.ignore_keys
+                && F::heap_bytes(&row.key) == 0
+                && !F::is_default_route(&row.key)
         };
+        let differences = match self.last {
+            _ if self.rankings | self.policies == 0 => 0,
+            Some((last, differences)) if repeats(&rows.rows[last]) => differences,
+            _ if change.unlisted >> self.first & set_of(&all) == 0 => self.of_lists(number, matrix),
+            _ => self.of_row(rows, row, matrix),
+        };
+        self.last = Some((number, differences));
         self.halve(1, all, (differences, changed), number);
     }
 
@@ -139,7 +153,20 @@ impl<'a> Sorter<'a> {
         self.halve(2 * at + 1, middle..some.end, marks, row);
     }
 
-    /// Which neighbouring groups may be sent something different of a row.
+    /// Which neighbouring groups are sent something different of a row that is listed for all.
+    fn of_lists<P: Payload>(&mut self, row: usize, matrix: &Matrix<'a, P>) -> Differences {
+        self.read += CELL_BYTES * self.groups.len();
+        let mut lists = (self.first..)
+            .zip(&mut self.cursors)
+            .map(|(group, cursor)| matrix.listed((group, row), cursor));
+        let mut last = lists.next().expect("a class has a group");
+        lists.enumerate().fold(0, |differences, (n, list)| {
+            let agree = matrix.agree(std::mem::replace(&mut last, list), list);
+            differences | Differences::from(!agree) << n
+        })
+    }
+
+    /// Which neighbouring groups may be sent something different of any row.
     fn of_row<F: TableFormat>(
         &mut self,
         rows: &Rows<'a, F>,
@@ -164,7 +191,8 @@ impl<'a> Sorter<'a> {
                     differences
                 });
                 all |= own;
-                if (number, own) == (0, 0) && side.len() > 1 && self.reaches_all::<F>(level, key) {
+                if number == 0 && side.len() > 1 && self.reaches_all::<F>((level, own), key, matrix)
+                {
                     break;
                 }
             }
@@ -172,22 +200,16 @@ impl<'a> Sorter<'a> {
         all
     }
 
-    /// Whether every peer is sent a decision on which the groups agree, so that none is due an older one.
-    fn reaches_all<F: TableFormat>(&mut self, level: &Level<'_, F::Payload>, key: &F::Key) -> bool {
-        let group = &self.groups[0];
-        group.select(level.choice).any(|(path_id, path, payload)| {
-            let route = || Route::<F> {
-                key: key.clone(),
-                payload,
-                path_id,
-            };
-            !group.may_include_source(&path)
-                && !self.quarantine.holds_route(path.source, path.attrs)
-                && {
-                    self.read += group.cost_of_attributes(path.attrs.len());
-                    (group.sent_attributes_by(&route(), &path, &mut self.scratch)).is_some()
-                }
-        })
+    /// Whether every peer is sent a decision, so that none is due an older one. Neighbours that agree on it fare alike.
+    fn reaches_all<F: TableFormat>(
+        &self,
+        (level, differences): (&Level<'a, F::Payload>, Differences),
+        key: &F::Key,
+        matrix: &mut Matrix<'a, F::Payload>,
+    ) -> bool {
+        let unlike = (differences << 1 | 1) << self.first;
+        let row = matrix.row(level, unlike);
+        matrix.due_fallbacks::<F>(key, row, unlike) == 0
     }
 
     /// No policy tells two routes of one class apart.
@@ -205,7 +227,8 @@ impl<'a> Sorter<'a> {
         (key, class): (&F::Key, u64),
         matrix: &mut Matrix<'a, F::Payload>,
     ) -> Differences {
-        let (row, to) = (matrix.row(level), (Destination::of::<F>(key), class));
+        let row = matrix.row(level, set_of(&(self.first..self.first + self.groups.len())));
+        let to = (Destination::of::<F>(key), class);
         // A policy's verdict on a path counts only between neighbours that both take the path.
         let (mut all, mut first, mut taken) = (0, 0, matrix.cell(row, self.first));
         for next in 1..self.groups.len() {

@@ -1,6 +1,7 @@
 //! Encoding one large step of changes on several threads, each of which takes a range of positions.
 //!
 //! A node whose peers are all in one update group has one encoder, and in a flood that would take as long as applying does.
+//! A pass for many groups is spread too, as the next changes wait for its end.
 //! Ranges end between buckets, whose routes share no UPDATE. The caller waits for all threads, and joins their parts in
 //! order of position. So the result does not depend on how the threads ran.
 
@@ -13,6 +14,9 @@ use super::{
     source::{Encoded, Job, Scope, Source},
 };
 use crate::{RunJobs, Span, limits::SPREAD_CHANGES, position::Bucket, run_in_turn};
+
+/// So many groups that share a step take about as long as one by itself.
+const GROUPS_LIKE_ONE: usize = 8;
 
 pub(super) struct Spread {
     pub(super) run: RunJobs,
@@ -52,7 +56,9 @@ impl Spread {
             suspects.take_over(helpers);
             outcome.expect("every job has run")
         });
-        join(ranges.iter().zip(Vec::from_iter(outcomes)), job.terms.most)
+        // What groups share is bounded in each range by itself.
+        let most = [job.terms.most, Cost::UNBOUNDED][usize::from(job.groups.len() > 1)];
+        join(ranges.iter().zip(Vec::from_iter(outcomes)), most)
     }
 
     /// The whole table in ranges that have about equally many changes. Empty unless the job is worth it.
@@ -60,12 +66,13 @@ impl Spread {
         let is_plain = job.scope == Scope::Changed
             && job.spans == [Span::ALL]
             && job.complete_at == job.from
-            && job.groups.len() == 1
+            && (job.groups.len() == 1 || job.sieve.is_none())
             && (job.is_by_target || job.filtering.is_none())
-            && !job.expects_cut;
+            && (!job.expects_cut || job.groups.len() > 1);
         let changes = (is_plain && self.threads > 1).then(|| source.changes_missed(job.from));
         let changes = changes.flatten().unwrap_or(0);
-        let count = self.threads.min(changes / SPREAD_CHANGES);
+        let work = changes * job.groups.len().div_ceil(GROUPS_LIKE_ONE);
+        let count = self.threads.min(work / SPREAD_CHANGES);
         let (mut ranges, mut rest) = (Vec::new(), Span::ALL);
         for _ in 1..count {
             let extent = source.extent(rest, job.from, job.scope, changes.div_ceil(count));
@@ -96,11 +103,19 @@ fn join<'a>(
                 parts.extend(more);
                 Encoded::Parts(parts)
             }
+            (Some(Encoded::PartsOfFirst(mut parts, some)), Encoded::PartsOfFirst(more, others)) => {
+                let served = some.min(others);
+                parts.extend(more);
+                parts.retain(|(groups, _)| groups.end <= served);
+                Encoded::PartsOfFirst(parts, served)
+            }
             (Some(Encoded::ByTarget(mut all)), Encoded::ByTarget(more)) if fits => {
                 all.append(more);
                 Encoded::ByTarget(all)
             }
-            (Some(Encoded::Parts(_) | Encoded::ByTarget(_)), _) => Encoded::Cut(range.start),
+            (Some(Encoded::Parts(_) | Encoded::PartsOfFirst(..) | Encoded::ByTarget(_)), _) => {
+                Encoded::Cut(range.start)
+            }
             (Some(cut), _) => cut,
         });
     }

@@ -15,7 +15,7 @@ use super::{
 use crate::RunJobs;
 
 /// Gives the exporter four threads, which take their jobs from the last to the first. Returns the count of those jobs.
-fn spread(bench: &mut Bench) -> Arc<AtomicUsize> {
+pub(super) fn spread(bench: &mut Bench) -> Arc<AtomicUsize> {
     let count = Arc::<AtomicUsize>::default();
     let counted = Arc::clone(&count);
     let run: RunJobs = Arc::new(move |jobs| {

@@ -39,6 +39,17 @@ impl UpdateGroup {
         path: &Path<'_>,
         scratch: &mut Attributes,
     ) -> Option<Admitted> {
+        self.admit_parsed(to, path, (scratch, &mut false))
+    }
+
+    /// The same for one group after another. The flag says whether `scratch` has the path's own attributes.
+    #[inline]
+    pub(in crate::export) fn admit_parsed(
+        &self,
+        to: Destination,
+        path: &Path<'_>,
+        (scratch, is_parsed): (&mut Attributes, &mut bool),
+    ) -> Option<Admitted> {
         debug_assert!(self.transition.is_none(), "ask the decision's own group");
         planted::spring(Site::Export, path.attrs);
         // RFC 4456 section 6: non-clients are fully meshed.
@@ -61,17 +72,24 @@ impl UpdateGroup {
                 || withholds_stale && c == bgp::LLGR_STALE
                 || external && (c == NO_EXPORT || c == NO_EXPORT_SUBCONFED)
         };
-        if AttrView::new(path.attrs).ok()?.communities().any(forbids) {
+        let is_forbidden = match is_parsed {
+            true => scratch.communities.iter().copied().any(forbids),
+            false => AttrView::new(path.attrs).ok()?.communities().any(forbids),
+        };
+        if is_forbidden {
             return None;
         }
         if !self.verbatim {
+            *is_parsed = false;
             return self
                 .rewrite(to, path, scratch)
                 .map(|()| Admitted::Rewritten);
         }
-        let accepted = self.constant.is_some()
-            || scratch.read(path.attrs).is_ok() && self.accepts(to, path, scratch);
-        accepted.then_some(Admitted::AsStored)
+        if self.constant.is_some() {
+            return Some(Admitted::AsStored);
+        }
+        *is_parsed = *is_parsed || scratch.read(path.attrs).is_ok();
+        (*is_parsed && self.accepts(to, path, scratch)).then_some(Admitted::AsStored)
     }
 
     /// The attributes with which a path is sent as this route, if it is sent and fits a message.
@@ -80,16 +98,7 @@ impl UpdateGroup {
         route: &Route<F>,
         path: &Path<'a>,
     ) -> Option<Cow<'a, [u8]>> {
-        self.sent_attributes_by(route, path, &mut Attributes::default())
-    }
-
-    /// The same, with room in which to parse them.
-    pub(in crate::export) fn sent_attributes_by<'a, F: TableFormat>(
-        &self,
-        route: &Route<F>,
-        path: &Path<'a>,
-        scratch: &mut Attributes,
-    ) -> Option<Cow<'a, [u8]>> {
+        let scratch = &mut Attributes::default();
         self.may_send::<F>(&route.key).then_some(())?;
         let attrs = self.attributes(Destination::of::<F>(&route.key), path, scratch)?;
         let room = Route::<F>::room(self.family, &attrs, &self.dialect);
