@@ -19,6 +19,8 @@ pub(super) struct Slowness {
     /// How often it has fallen behind while it did not count as slow.
     falls: usize,
     member_since: Option<Instant>,
+    /// Until when its backlog counts as its own fault, unless it catches up.
+    at_fault_until: Option<Instant>,
     /// When it last asked for a first table or a refresh, which any peer may be slow to read.
     table_wanted_at: Option<Instant>,
 }
@@ -28,6 +30,9 @@ impl Slowness {
     pub(super) fn note_want(&mut self, backed_up_for: Duration, wants_table: bool, now: Instant) {
         if (self.member_since.take()).is_some_and(|since| since + FORGIVEN_AFTER <= now) {
             self.falls = 0;
+        }
+        if self.has_caused_backlog(now) {
+            self.note_dropping_out(backed_up_for, now);
         }
         if wants_table {
             self.table_wanted_at = Some(now);
@@ -40,6 +45,22 @@ impl Slowness {
             slow_for = SLOW_FOR[usize::from(self.falls > 1 || backed_up_for > SLOW_FOR[0])];
         }
         self.until = self.until.max(Some(now + slow_for));
+    }
+
+    /// It has left a stream that goes on, while its output was `backed_up_for` so long.
+    pub(super) fn note_dropping_out(&mut self, backed_up_for: Duration, now: Instant) {
+        if !backed_up_for.is_zero() {
+            self.at_fault_until = Some(now + SLOW_FOR[1]);
+        }
+    }
+
+    pub(super) fn note_catching_up(&mut self) {
+        self.at_fault_until = None;
+    }
+
+    /// Once such a peer has less to read than it could, it looks prompt. Neither passes nor pacing should wait for it even so.
+    pub(super) fn has_caused_backlog(&self, now: Instant) -> bool {
+        self.at_fault_until.is_some_and(|until| now < until)
     }
 
     pub(super) fn note_invitation(&mut self, now: Instant) {
@@ -67,4 +88,22 @@ fn one_stall_costs_a_second_and_a_peer_that_falls_behind_again_stays_slow() {
     assert_eq!(slow_until(500, false, 11_000), 1000);
     assert_eq!(slow_until(500, false, 13_000), 20_000);
     assert_eq!(slow_until(500, false, 19_000), 1000);
+}
+
+#[test]
+fn a_peer_that_drops_out_of_a_stream_is_at_fault_until_it_catches_up_or_has_long_read_promptly() {
+    let (mut slowness, start) = (Slowness::default(), Instant::now());
+    let (at, waited) = (
+        |s| start + Duration::from_secs(s),
+        Duration::from_millis(100),
+    );
+    slowness.note_dropping_out(Duration::ZERO, at(0));
+    slowness.note_want(waited, false, at(0));
+    assert!(!slowness.has_caused_backlog(at(0)));
+    slowness.note_dropping_out(waited, at(1));
+    slowness.note_want(waited, false, at(10));
+    slowness.note_want(Duration::ZERO, false, at(20));
+    assert!(slowness.has_caused_backlog(at(29)) && !slowness.has_caused_backlog(at(30)));
+    slowness.note_catching_up();
+    assert!(!slowness.has_caused_backlog(at(21)));
 }

@@ -337,7 +337,7 @@ pub(crate) struct Offer {
     pub(crate) adj_rib_out: Option<AdjRibOut>,
     /// After these slices the session is level with a stream, whose passes go to its standbys from there on.
     pub(crate) invitation: Option<Place>,
-    /// The session waits for milestones, so its lag says nothing of export's speed.
+    /// The session waits for milestones, or has caused its own backlog. So its lag says nothing of export's speed.
     pub(crate) is_for_slow_reader: bool,
 }
 
