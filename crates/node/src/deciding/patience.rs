@@ -3,7 +3,7 @@
 //! An ACK pause hastens the confirmation of one route, and delays every change of the peers that it names. In a burst
 //! some route is always missing a few barriers by chance, and would soon meet a quiet one by chance too.
 //! So the more other routes are changing, the longer each must try by itself (journal/burst-latency.md).
-//! Between sites a barrier is long, and so is quiet far more seldom (journal/far-bursts.md).
+//! Between sites a barrier is long, and so is quiet far more seldom (journal/far-bursts.md). The same goes for a busy cluster.
 
 use std::time::Duration;
 
@@ -16,11 +16,10 @@ const MOST_SPANS: u64 = 3;
 /// Each so much of the round trip between the nodes gives a route its tries once, up to so many times.
 const NEAR: Duration = Duration::from_millis(4);
 const MOST_STRETCH: u8 = 5;
-
-/// How many times as many barriers and fallbacks a route gets at this distance as in one room.
-pub(super) fn stretch(distance: Duration) -> u8 {
-    (distance.div_duration_f64(NEAR) as u8).clamp(1, MOST_STRETCH)
-}
+/// In heavy churn, so does each so much of a barrier's length.
+const SHORT_BARRIER: Duration = Duration::from_millis(8);
+/// The time that the counts are of.
+const RECENT: Duration = Duration::from_millis(350);
 
 /// Both counts fade, so that they are of the last third of a second.
 #[derive(Default)]
@@ -46,6 +45,16 @@ impl Patience {
         self.barriers = self.barriers * 3 / 4;
     }
 
+    /// How many times as many barriers and fallbacks a route gets as in one room with short barriers.
+    pub(super) fn stretch(&self, distance: Duration) -> u8 {
+        let is_heavy = self.changes >= CHANGES_PER_BARRIER * MOST_BARRIERS;
+        let length = RECENT
+            .checked_div(self.barriers as u32)
+            .filter(|_| is_heavy);
+        let for_length = length.unwrap_or_default().div_duration_f64(SHORT_BARRIER);
+        (distance.div_duration_f64(NEAR).max(for_length) as u8).clamp(1, MOST_STRETCH)
+    }
+
     pub(super) fn barriers(&self) -> u8 {
         let most = MOST_BARRIERS.min(MOST_SPANS * self.barriers);
         (self.changes / CHANGES_PER_BARRIER).min(most) as u8
@@ -68,8 +77,19 @@ mod tests {
 
     #[test]
     fn distance_stretches_it_up_to_five_times() {
-        let stretches = [0, 7, 10, 20, 5000].map(|ms| stretch(Duration::from_millis(ms)));
-        assert_eq!(stretches, [1, 1, 2, 5, 5]);
+        let stretch = |ms| Patience::default().stretch(Duration::from_millis(ms));
+        assert_eq!([0, 7, 10, 20, 5000].map(stretch), [1, 1, 2, 5, 5]);
+    }
+
+    #[test]
+    fn so_do_long_barriers_while_churn_is_heavy() {
+        let stretches =
+            [(500, 12), (500, 4), (500, 2), (500, 0), (5, 2)].map(|(changes, barriers)| {
+                let mut patience = Patience::default();
+                after(&mut patience, changes, barriers);
+                patience.stretch(Duration::ZERO)
+            });
+        assert_eq!(stretches, [1, 3, 5, 1, 1]);
     }
 
     #[test]

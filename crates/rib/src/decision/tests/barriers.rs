@@ -535,7 +535,7 @@ fn sessions_whose_outranked_paths_die_in_every_barrier_hold_no_backup_up() {
 
 #[test]
 fn distance_allows_more_fallbacks_but_only_small_ones() {
-    for (stretch, hops, expected) in [(1, 1, 16), (5, 1, 80), (5, 200, 16)] {
+    for (stretch, hops, expected) in [(1, 1, 16), (5, 1, 80), (5, 255, 16)] {
         let (mut owner, from, to) = with_one_path();
         owner.shards.set_patience(0, stretch);
         for asn in 100..200 {
