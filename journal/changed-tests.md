@@ -557,6 +557,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | test | change | second reader |
 | --- | --- | --- |
 | The simulator's restarting peers | A TCP-AO peer that restarts silently, and is passive or stays away for its hold time, no longer expects its routes to be kept (seeds 41000000211 and 41000000363). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |
+| `distance_allows_more_fallbacks_but_only_small_ones` | Its large decision has 255 hops, not 200, as [the bound](carrier-burst.md) is now 1 KiB in place of 512 bytes. | |
 
 ## In the check of 0.3
 

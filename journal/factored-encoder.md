@@ -82,3 +82,5 @@ In this order, we would try:
 2. Encode the steps to milestones without holding the table, as they read only the past. They are a third of export's time.
 3. Build the matrix once for all encoders, and keep a pass's cells for the next, whose old values they are.
 4. Skip the rows that only confirm a decision, which we guess to be nearly half.
+
+[The next entry](carrier-burst.md) found other causes, and needed none of the first three.
