@@ -14,8 +14,9 @@ use crate::{
     warm::{prefetch, prefetch_slice},
 };
 
-/// So many entries need no index. Most of a PE's shards have the routes of one small VRF.
-const UNINDEXED: usize = 8;
+/// Entries that take no more need no index. Reading them in a row is as quick as its three cache misses, and most
+/// of a PE's shards have the routes of one small VRF.
+const UNINDEXED_BYTES: usize = 768;
 /// A small map doubles until it grows by so many entries.
 const LEAST_GROWTH: usize = 4;
 
@@ -36,6 +37,8 @@ impl<K, V> Default for DenseMap<K, V> {
 }
 
 impl<K: Eq + Hash, V> DenseMap<K, V> {
+    const UNINDEXED: usize = UNINDEXED_BYTES / size_of::<(K, V)>();
+
     #[inline]
     fn offset_of(&self, key: &K) -> Option<usize> {
         let Some(index) = &self.index else {
@@ -54,7 +57,7 @@ impl<K: Eq + Hash, V> DenseMap<K, V> {
         self.entries.push(entry);
         match &mut self.index {
             Some(index) if index.len() < index.capacity() => add(index, &self.entries, offset),
-            None if offset < UNINDEXED => {}
+            None if offset < Self::UNINDEXED => {}
             _ => self.index_afresh(),
         }
         &mut self.entries[offset].1
@@ -64,7 +67,7 @@ impl<K: Eq + Hash, V> DenseMap<K, V> {
     #[cold]
     fn index_afresh(&mut self) {
         let len = self.entries.len();
-        self.index = (len > UNINDEXED).then(|| {
+        self.index = (len > Self::UNINDEXED).then(|| {
             let mut index = HashTable::with_capacity(len + len / 2);
             (0..len).for_each(|offset| add(&mut index, &self.entries, offset));
             Box::new(index)
