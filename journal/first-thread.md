@@ -62,14 +62,14 @@ c03bcf7d also has the route history and other changes of that hour.
 | `relabel`, p99, ms | | 501, 481, 502 | 586, 477, 566 |
 
 **The regression is gone, and no target is met.** The burst and `relabel` may have become a little slower, which three runs cannot tell.
-`mass-withdraw` took 52 to 73 ms in four runs of the shorter scenario, which has no `relabel`, death of a PE or MAC moves before it. That difference is not traced.
+`mass-withdraw` took 52 to 73 ms in four runs of the shorter scenario, which has no `relabel`, death of a PE or MAC moves before it. The difference [turned out to be the machine's](vpn-memory.md#mass-withdraw-depends-on-the-machine).
 
 ## What failed, and what is left
 
 - **Huge pages** took a sixth off a small `connect`, but the lab's own time fell as much in that run. They cost 200 MiB of 820.
 - **Full-size row arrays for new pages,** which would never be copied, took 60 to 110 MiB more.
 - **Giving freed pages back at once** saves 210 MiB, and `connect` then took 16.8 s, on a busier host. Other options of the allocator changed nothing.
-- **Memory misses its target by 90 MiB,** which is about what the route history takes. A payload has 20 bytes for the sake of EVPN, of which a VPNv4 route uses four. Eight would save some 300 MiB, but the segment and the gateway would have to move into the attributes.
+- **Memory misses its target by 90 MiB,** which we [wrongly](vpn-memory.md) took for the route history's. A payload has 20 bytes for the sake of EVPN, of which a VPNv4 route uses four. Eight would save some 300 MiB, but the segment and the gateway would have to move into the attributes.
 - **Applying is still 55 to 65% of the thread in a load.** One table cannot be divided without dividing its store of decisions, so only the families are. The lab's PEs need 100 processor seconds on 13 threads, so under 8 s cannot be shown here.
 - **The burst's p99 was 75 to 86 ms in the shorter scenario.** Passes 8 or 12 ms apart, tidying in slices of an eighth, and spreading links of 512 changes each left it as it was. The first thread is busy for three quarters of the time, and its longest step is mostly under 10 ms.
   With 100 PEs p99 is 23 ms, and withdrawals take only 5 to 8 ms longer than announcements. The patch has the lab list delays by kind, source and time. That should be run at full size next.
