@@ -64,7 +64,7 @@ Live MiB of one node at its peak, after the first three changes. The sample's st
 
 **`carrier` misses its 1.5 GiB, and nothing here helps it.** Its six nodes had 1,348 to 1,528 MiB live, and 1,740 to 2,062 resident. So even an allocator that only rounded sizes would be at the limit.
 The rest lies inside partly used pages. At 40% of the size, in four runs side by side, a node took 871 MiB, 850 with pages given back at once, 854 with only large blocks given back at once,
-and 882 with the allocator's threads keeping fewer pages. The first two cost 9% more processor time. Which sizes of block are left half empty was not measured.
+and 882 with the allocator's threads keeping fewer pages. Giving pages back cost 9% more processor time. Which sizes of block are left half empty was not measured.
 
 The target needs smaller formats. A node keeps a path's attributes up to three times: as received, as imported, and inside every ranked decision that has the path.
 Decisions that named their paths by number would save most of the third, and imported sets that were a difference from the received ones most of the second.
@@ -90,7 +90,7 @@ Two traced runs of one seed, whose host took 42 and 23 s. A node's first thread 
 **Neither the burst nor `connect` has become faster.** In those eight calm runs the burst had 49 to 66 ms, and `connect` took 12.0 to 13.7 s. The table's gain is mostly the host's.
 
 In `connect` the nodes take 200 processor seconds and the lab's PEs 125, so 32 cores cannot show less than 10.2 s. In the burst the nodes take 140, which is 175 µs for a change, and the PEs 64.
-Sessions have nearly half of the nodes' time, and no function has over 2.2%. The first thread takes 8 µs for a change, much of it at prefetches and first reads, which suggests walks of the page tables.
+Sessions have nearly half of the nodes' time, and no function of ours has over 2.2%. The first thread takes 8 µs for a change, much of it at prefetches and first reads, which suggests walks of the page tables.
 It also encodes each announcement's confirmation, which mostly makes no message. A p99 of 40 ms needs barriers that overlap, or offers that take a stream's shorter way.
 
 ## `mass-withdraw` depends on the machine
