@@ -127,6 +127,8 @@ pub(crate) enum ToSessions {
     Passed(Work, Passed),
     /// The round trip to the farthest node has changed to this.
     Distance(std::time::Duration),
+    /// Routes take so much too long through this node, so [copies](crate::flow::copying) pause.
+    Lateness(std::time::Duration),
     /// A pacing token waits until the group has sent the Loc-RIB up to here.
     AwaitExport(LogIndex),
     /// Deciding measures the export debt.
@@ -337,7 +339,7 @@ pub(crate) struct Offer {
     pub(crate) adj_rib_out: Option<AdjRibOut>,
     /// After these slices the session is level with a stream, whose passes go to its standbys from there on.
     pub(crate) invitation: Option<Place>,
-    /// The session waits for milestones, so its lag says nothing of export's speed.
+    /// The session waits for milestones, or has caused its own backlog. So its lag says nothing of export's speed.
     pub(crate) is_for_slow_reader: bool,
 }
 
