@@ -41,5 +41,6 @@ pub use prefix::{BadPrefix, Prefix};
 pub use reader::Reader;
 pub use refresh::{Refresh, RefreshKind};
 pub use update::{
-    Fault, Problem, Unsendable, Update, UpdateSizer, Verdict, end_of_rib, first_key, is_host,
+    Fault, Problem, Unsendable, Update, UpdateSizer, Verdict, end_of_rib, first_key,
+    has_compound_l3_service, has_tlv_beyond_mpls, has_unknown_service_part, is_host,
 };

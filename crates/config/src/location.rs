@@ -78,7 +78,11 @@ impl Location {
     }
 }
 
-pub(crate) fn add_path(written: &file::AddPath, of_group: Families) -> Checked<AddPath> {
+pub(crate) fn add_path(
+    written: &file::AddPath,
+    of_group: Families,
+    software: crate::Software,
+) -> Checked<AddPath> {
     let count = |send: &At<Value>| {
         let count = match &**send {
             Value::String(word) if word == "all" => Some(MOST_PATHS),
@@ -104,9 +108,12 @@ pub(crate) fn add_path(written: &file::AddPath, of_group: Families) -> Checked<A
     let listed = written.families.as_deref().cloned().map(Families::from);
     // FRR 8 offers to receive path ids in every family, and resets its session over one in flowspec.
     let safe = Families::from_iter(of_group.iter().filter(|it| !it.is_flowspec()));
+    let sent = listed.unwrap_or(if safe.is_empty() { of_group } else { safe });
     Ok(AddPath {
-        families: listed.unwrap_or(of_group),
-        sent_families: listed.unwrap_or(if safe.is_empty() { of_group } else { safe }),
+        families: software.families(listed.unwrap_or(of_group)),
+        sent_families: (software.families(sent).iter())
+            .filter(|&it| software.reads_path_ids(it))
+            .collect(),
         receive: written.receive,
         send: written.send.as_ref().map(count).transpose()?,
     })
@@ -247,10 +254,14 @@ fn bug_1071_path_ids_are_sent_in_flowspec_only_if_that_is_plainly_meant() {
     use bgp::Family::{Ipv4, Ipv4Flowspec};
     let sends = |keys: &str, families: &[bgp::Family]| {
         let of_group = families.iter().copied().collect();
-        let [_, sent] = add_path(&toml::from_str(keys).unwrap(), of_group)
-            .ok()
-            .unwrap()
-            .offered();
+        let [_, sent] = add_path(
+            &toml::from_str(keys).unwrap(),
+            of_group,
+            crate::Software::default(),
+        )
+        .ok()
+        .unwrap()
+        .offered();
         Vec::from_iter(sent.iter())
     };
     assert_eq!(sends("send = 2", &[Ipv4, Ipv4Flowspec]), [Ipv4]);

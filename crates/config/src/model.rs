@@ -155,6 +155,10 @@ pub struct Group {
     pub default_routes: Vec<(bgp::Family, Arc<[u8]>)>,
     /// Each is sent its own VPN routes if those have ACCEPT_OWN (RFC 7611).
     pub accept_own: bool,
+    /// The program that its peers run. The other fields already allow for it.
+    pub software: crate::Software,
+    /// The families that the file lists, and that are not offered because of `software`.
+    pub spared_families: Families,
     /// A replaced VPLS label block is withdrawn. Turn it on for peers that take the block for part of
     /// the key. It is off because any other peer would lose the route (bug 524 in the journal).
     pub vpls_block_in_key: bool,

@@ -44,7 +44,11 @@ pub(crate) fn of_router<'a>(
 }
 
 /// The capability that a group offers. We forward nothing, so no restart of ours interrupts forwarding.
-pub(crate) fn offer(group: &file::Group, families: Families) -> Checked<Option<GracefulRestart>> {
+pub(crate) fn offer(
+    group: &file::Group,
+    listed: Families,
+    families: Families,
+) -> Checked<Option<GracefulRestart>> {
     let restart_time = match &group.restart_time {
         Some(seconds) => time(group, seconds, GracefulRestart::LONGEST_TIME)?,
         None => DEFAULT_RESTART_TIME_S,
@@ -57,8 +61,9 @@ pub(crate) fn offer(group: &file::Group, families: Families) -> Checked<Option<G
     for (&family, seconds) in &group.long_lived_stale_time_in {
         let problem = format!("this group does not offer {family}");
         let remedy = "add it to `families`, or leave this out";
-        require(families.contains(family), seconds, &problem, remedy)?;
-        stale_time[family] = time(group, seconds, LongLived::LONGEST_TIME)?;
+        require(listed.contains(family), seconds, &problem, remedy)?;
+        let seconds = time(group, seconds, LongLived::LONGEST_TIME)?;
+        stale_time[family] = seconds * u32::from(families.contains(family));
     }
     let long_lived = (stale_time != ByFamily::all(0)).then(|| LongLived {
         stale_time,

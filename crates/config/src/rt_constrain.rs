@@ -23,9 +23,13 @@ pub struct RtConstrain {
 }
 
 impl RtConstrain {
-    pub(crate) fn of(group: &file::Group, families: Families) -> Checked<RtConstrain> {
+    pub(crate) fn of(
+        group: &file::Group,
+        listed: Families,
+        offered: Families,
+    ) -> Checked<RtConstrain> {
         let file::RtConstrainKeys { send, wait } = &group.rt_constrain;
-        let has_family = families.contains(Family::RtConstrain);
+        let has_family = listed.contains(Family::RtConstrain);
         let lack = "the group does not have the family rt-constrain";
         let remedy = "add it to the group's `families`, or remove this setting";
         if let Some(wait) = wait {
@@ -38,7 +42,8 @@ impl RtConstrain {
             require(fits, send, problem, "leave this setting out")?;
         }
         Ok(RtConstrain {
-            sends_memberships: send.as_deref() == Some(&Sent::Memberships),
+            sends_memberships: send.as_deref() == Some(&Sent::Memberships)
+                && offered.contains(Family::RtConstrain),
             wait: Duration::from_secs((*wait.as_deref().unwrap_or(&DEFAULT_WAIT_S)).into()),
         })
     }

@@ -23,7 +23,18 @@ impl Config {
             .map(warning)
             .chain(self.missing_gateways(None))
             .chain(self.non_clients_with_accept_own())
+            .chain(self.spared_families())
             .collect()
+    }
+
+    fn spared_families(&self) -> BTreeSet<String> {
+        let each = self.peers().flat_map(|(_, it)| {
+            let crate::Group { name, software, .. } = &*it.group;
+            (it.group.spared_families.iter()).map(move |family| {
+                format!("{family} is not offered to the peers of group {name} that run {software}, which fails on it")
+            })
+        });
+        each.collect()
     }
 
     /// RFC 4456 section 6 reflects their routes only to clients.

@@ -17,3 +17,5 @@ Open under default settings. The operator has a remedy.
 **The remedy.** Policy's `route_type = ["complex-rule"]` matches a rule with more than five tests in a component, an offset, or a length of two bytes. The last is a precaution. The manual has FRR's group reject those on export, so other clients still get them. Numbers match no flowspec rule, so saved policies keep their meaning.
 
 **The test.** `services_are_told_apart_by_distinguisher_and_route_type`, and the case `valid_flowspec_rule_resets_frr` with `REMEDY=1`. No search was made for other forms that FRR refuses.
+
+**One key.** [`software = "frr-8.4"`](../../peer-software.md) withholds such rules with no policy (the same case with `REMEDY=software`).

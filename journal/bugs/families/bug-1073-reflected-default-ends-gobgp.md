@@ -16,3 +16,5 @@ Open.
 
 The manual no longer advises `"memberships"` for GoBGP where a peer sends the default.
 Its remedy, a group without `rt-constrain`, is tested by that case with `REMEDY=1`. The PE then receives all VPN routes, unless export policy filters them.
+
+**One key.** [`software = "gobgp-3.10"`](../../peer-software.md) leaves `rt-constrain` out of the offer (the same case with `REMEDY=software`).

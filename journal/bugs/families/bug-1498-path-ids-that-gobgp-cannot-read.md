@@ -10,3 +10,5 @@ Open.
 
 **Why the default stays.** It could leave these families out, as it does flowspec since [bug 1071](bug-1071-path-ids-in-flowspec.md). But a conforming router would then lose its further paths from its next session on, under a file that follows 0.2.0's manual.
 It would also lose the route if export policy hides the best path, and a multihomed VPLS site with one route distinguisher needs both paths to elect a forwarder. GoBGP needs ADD-PATH turned on to be affected, and `add_path.families` avoids it.
+
+**One key.** [`software = "gobgp-3.10"`](../../peer-software.md) leaves these families out of ADD-PATH (the same case with `REMEDY=software`).

@@ -16,3 +16,5 @@
 We looked again for a small correction. To strip the attribute or its unknown parts by default would break SRv6 for every other client, and no OPEN says which program a peer runs.
 
 A further look found no other attempt. The attribute is valid and end to end, so any default that spares GoBGP takes something from a conforming client. The case tests the remedy with `REMEDY=1`.
+
+**One key.** [`software = "gobgp-3.10"`](../../peer-software.md) withholds just the routes that GoBGP crashes on, so other clients keep the attribute (`software_spares_real_routers.py`).

@@ -32,3 +32,5 @@ and the case `vpls_blocks.py`, which checks every message through takeovers and 
 **Why no default serves both.** GoBGP drops the old block only for a withdrawal that names it, and to a router that follows RFC 4761 that withdraws the route.
 Sent before the new block it leaves that router a gap, and sent after it, no route. Both in one UPDATE would serve a router that handles withdrawals first, but RFC 7606 section 5.1 forbids such an UPDATE, and a router that takes them in the other order loses the route for good.
 No capability says how a peer matches. So the peer must be named, and I see no other attempt. `a_peer_that_matches_whole_blocks_keeps_no_replaced_one_without_the_setting` is expected to fail.
+
+**One key.** [`software = "gobgp-3.10"`](../../peer-software.md) makes `vpls_block_in_key` the default (`vpls_blocks.py` with `REMEDY=software`).

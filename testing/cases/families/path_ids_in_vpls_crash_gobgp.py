@@ -4,7 +4,7 @@ With the argument `sr-policy` or `bgp-ls` its session stays up, and it silently 
 
 Promises: F2, B3.
 Cause: GoBGP offers to receive path ids in these three families, and cannot read them. Stratus sends nothing wrong, as in bug 1071.
-CONTROL=1 sets `add_path.families = ["ipv4"]`."""
+CONTROL=1 sets `add_path.families = ["ipv4"]`. REMEDY=software names the group's software."""
 
 from families import *
 
@@ -53,4 +53,5 @@ def check(lab):
 
 if not shutil.which("gobgpd"):
     sys.exit(2)
-run(check, config(offer(V4, FAMILY) + "add_path.send = 2\n" + 'add_path.families = ["ipv4"]\n' * CONTROL), seconds=120)
+SOFTWARE = 'software = "gobgp-3.10"\n' * (os.environ.get("REMEDY") == "software")
+run(check, config(offer(V4, FAMILY) + SOFTWARE + "add_path.send = 2\n" + 'add_path.families = ["ipv4"]\n' * CONTROL), seconds=120)

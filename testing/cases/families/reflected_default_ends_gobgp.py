@@ -6,7 +6,7 @@ and must send its VRF's route, for which nothing but that membership asks.
 
 Promise: G20 (nothing that a peer sends costs another its session).
 
-REMEDY=1 leaves `rt-constrain` out of the PE's group, as docs/families.md advises.
+REMEDY=1 leaves `rt-constrain` out of the PE's group, as docs/families.md advises. REMEDY=software names its software instead.
 CONTROL=1 has the core ask only for that VRF's route target.
 """
 
@@ -18,6 +18,8 @@ WISH = b"\x60" + struct.pack("!I", 65000) + target(1) if CONTROL else b"\0"
 def check(net):
     network(net)
     own_group = group("gobgp", "client", "vpnv4", ["198.19.0.1"]) if ENV("REMEDY") else ""
+    if ENV("REMEDY") == "software":
+        own_group = '[[peer]]\naddress = "198.19.0.1"\ngroup = "edges"\nsoftware = "gobgp-3.10"\n'
     reflector = Cluster(net, 1, own_group + group("edges", "client", "vpnv4 rt-constrain", EDGES, 'rt_constrain.send = "memberships"'))
     pe = Gobgp(net, 1, [reflector.address], ["l3vpn-ipv4-unicast", "rtc"])
     reflector.settle()

@@ -2,6 +2,7 @@
 """A VPLS label base changes before and after each node's death and a hand-over.
 
 A client with `vpls_block_in_key` must have each old block withdrawn just after the new one, and any other client never.
+REMEDY=software names GoBGP as that client's software instead.
 """
 
 import os
@@ -14,7 +15,8 @@ from speakers import Speaker, run_lab, settle
 VPLS = (25, 65)
 KEY = bytes.fromhex("0011 0000fde800000006 0001 0001")
 USUAL = attribute(0x40, 1, b"\0") + attribute(0x40, 2, b"") + attribute(0x40, 5, struct.pack("!I", 100))
-PEER = '[[peer]]\naddress = "198.19.0.2"\ngroup = "clients"\nvpls_block_in_key = true\n'
+SETTING = 'software = "gobgp-3.10"' if os.environ.get("REMEDY") == "software" else "vpls_block_in_key = true"
+PEER = f'[[peer]]\naddress = "198.19.0.2"\ngroup = "clients"\n{SETTING}\n'
 
 
 class Recorder(Speaker):

@@ -27,10 +27,11 @@ pub const INTERNAL_ATTRIBUTES: [u8; 10] = [
 ];
 
 /// The type and subtype of the extended communities of which the same is true: Encapsulation
-/// (RFC 9012 section 11) and Origin Validation State (RFC 8097 section 2). The last three are
-/// experimental, and GoBGP 3.10 crashes on them.
-const INTERNAL_COMMUNITIES: [u64; 5] = [ENCAPSULATION, 0x4300, 0x800b, 0x810b, 0x820b];
+/// (RFC 9012 section 11) and Origin Validation State (RFC 8097 section 2).
+const INTERNAL_COMMUNITIES: [u64; 2] = [ENCAPSULATION, 0x4300];
 const ENCAPSULATION: u64 = 0x030c;
+/// These count as internal too, because GoBGP 3.10 crashes on them.
+const EXPERIMENTAL_COMMUNITIES: [u64; 3] = [0x800b, 0x810b, 0x820b];
 
 impl Family {
     /// Whether its routes say with this one of the [`INTERNAL_ATTRIBUTES`] how to forward, or where a
@@ -211,7 +212,14 @@ impl Attributes {
         let names_tunnels = family.needs_attribute(code::TUNNEL_ENCAPSULATION);
         (self.extended_communities).retain(|value| match value >> 48 {
             ENCAPSULATION if names_tunnels => true,
-            kind => !INTERNAL_COMMUNITIES.contains(&kind),
+            kind => {
+                !INTERNAL_COMMUNITIES.contains(&kind) && !EXPERIMENTAL_COMMUNITIES.contains(&kind)
+            }
         });
+    }
+
+    /// Whether it has one of the experimental extended communities on which GoBGP 3.10 crashes.
+    pub fn has_experimental_community(&self) -> bool {
+        (self.extended_communities.iter()).any(|it| EXPERIMENTAL_COMMUNITIES.contains(&(it >> 48)))
     }
 }

@@ -27,6 +27,7 @@ pub(super) const EVPN: Spec = Spec {
 
 const AUTO_DISCOVERY: u8 = 1;
 const MAC_IP: u8 = 2;
+const MULTICAST: u8 = 3;
 const SEGMENT: u8 = 4;
 const IP_PREFIX: u8 = 5;
 const SMET: u8 = 6;
@@ -211,6 +212,15 @@ impl Codec for Evpn {
 
     fn route_type(&self, key: &[u8]) -> Option<u8> {
         key.get(8).copied()
+    }
+
+    fn has_ipv6_originator(&self, key: &[u8]) -> bool {
+        let bits_at = match key.get(8) {
+            Some(&MULTICAST) => 9 + 4,
+            Some(&SEGMENT) => 9 + ESI_LEN,
+            _ => return false,
+        };
+        key.get(bits_at) == Some(&128)
     }
 
     fn route_type_name(&self, number: u8) -> Option<&'static str> {

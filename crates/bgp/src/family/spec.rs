@@ -202,6 +202,11 @@ pub(crate) trait Codec: Sync {
         None
     }
 
+    /// See [`Format::has_ipv6_originator`](crate::Format::has_ipv6_originator).
+    fn has_ipv6_originator(&self, _key: &[u8]) -> bool {
+        false
+    }
+
     /// The name of a route type. They are numbered from one, without gaps.
     fn route_type_name(&self, _number: u8) -> Option<&'static str> {
         None

@@ -117,6 +117,11 @@ impl Format for Opaque {
     }
 
     #[inline]
+    fn has_ipv6_originator(key: &OpaqueKey) -> bool {
+        key.codec().has_ipv6_originator(key.bytes())
+    }
+
+    #[inline]
     fn without_rd(key: &OpaqueKey) -> impl Hash + Ord {
         let rd_len = if key.codec().has_rd() { 8 } else { 0 };
         key.bytes().get(rd_len..).unwrap_or_default()

@@ -18,6 +18,7 @@ use std::fmt;
 pub(crate) use self::decode::UpdateDecoder;
 pub use self::decode::is_host;
 pub use self::encode::{Unsendable, end_of_rib};
+pub use self::nested::{has_compound_l3_service, has_tlv_beyond_mpls, has_unknown_service_part};
 pub(crate) use self::nested::{is_pmsi_tunnel, is_sr_policy};
 pub use self::peek::first_key;
 pub use self::size::UpdateSizer;

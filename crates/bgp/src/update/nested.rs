@@ -19,7 +19,8 @@ const LABEL_INDEX: u16 = 1;
 /// Both are deprecated, and routers that still know them expect three reserved bytes and an address.
 const OLD_SIDS: [u16; 2] = [2, 4];
 const ORIGINATOR_SRGB: u16 = 3;
-const SRV6_SERVICES: [u16; 2] = [5, 6];
+const SRV6_L3_SERVICE: u16 = 5;
+const SRV6_SERVICES: [u16; 2] = [SRV6_L3_SERVICE, 6];
 const SRV6_SID_INFORMATION: u16 = 1;
 const SRV6_SID_STRUCTURE: u16 = 1;
 const EGRESS_ENDPOINT: u16 = 6;
@@ -104,6 +105,35 @@ fn srv6_service(value: &[u8]) -> Option<()> {
         details.iter().all(is_whole).then_some(())?;
     }
     (!sids.is_empty()).then_some(())
+}
+
+/// The sub-TLVs of each SRv6 service of one of these `kinds` in a Prefix-SID.
+fn service_parts<'a>(value: &'a [u8], kinds: &[u16]) -> impl Iterator<Item = Vec<Tlv<'a>>> {
+    let all = whole_tlvs(value, PREFIX_SID_TLV).0.into_iter();
+    (all.filter(|tlv| kinds.contains(&tlv.kind)))
+        .filter_map(|tlv| tlvs(tlv.value.get(1..)?, PREFIX_SID_TLV))
+}
+
+/// Whether a valid Prefix-SID has a TLV that RFC 8669 does not define, such as an SRv6 service.
+pub fn has_tlv_beyond_mpls(prefix_sid: &[u8]) -> bool {
+    let all = whole_tlvs(prefix_sid, PREFIX_SID_TLV).0;
+    (all.iter()).any(|it| !matches!(it.kind, LABEL_INDEX | ORIGINATOR_SRGB))
+}
+
+/// Whether an SRv6 service in a valid Prefix-SID has a sub-TLV that RFC 9252 does not define.
+pub fn has_unknown_service_part(prefix_sid: &[u8]) -> bool {
+    (service_parts(prefix_sid, &SRV6_SERVICES).flatten()).any(|it| it.kind != SRV6_SID_INFORMATION)
+}
+
+/// Whether the SRv6 L3 service in a valid Prefix-SID has anything but one SID and that SID's structure.
+pub fn has_compound_l3_service(prefix_sid: &[u8]) -> bool {
+    let is_plain = |sid: &Tlv| {
+        let details = sid.value.get(21..).and_then(|it| tlvs(it, PREFIX_SID_TLV));
+        details
+            .is_some_and(|all| all.len() <= 1 && all.iter().all(|it| it.kind == SRV6_SID_STRUCTURE))
+    };
+    service_parts(prefix_sid, &[SRV6_L3_SERVICE])
+        .any(|it| !matches!(&it[..], [sid] if is_plain(sid)))
 }
 
 /// What is passed on of a Tunnel Encapsulation attribute: the tunnels that have exactly one usable

@@ -12,6 +12,7 @@ use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
 use crate::policy::{Filter, Policies, Shutdown, Vars};
+use crate::software::Defects;
 use crate::{
     Group, LocalAs, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Router, Verdict,
     default_route, location, memory,
@@ -132,7 +133,18 @@ fn group(
     }
     let local_as = LocalAs::of(written, parts.router.asn)?;
     let listed_families = written.families.as_deref().cloned();
-    let families = listed_families.map_or(Families::UNICAST, Families::from);
+    let listed = listed_families.map_or(Families::UNICAST, Families::from);
+    let software = written.software.as_deref().copied().unwrap_or_default();
+    let (families, withheld) = (software.families(listed), crate::policy::withheld(written));
+    if let Some(name) = &written.software {
+        let problem = "this software is offered none of the group's families";
+        require(
+            !families.is_empty(),
+            name,
+            problem,
+            "add another to `families`",
+        )?;
+    }
     let group = Arc::new(Group {
         name: name.to_owned(),
         role: written.role,
@@ -143,20 +155,23 @@ fn group(
         import: policy(written.import.as_ref(), unfiltered)?
             .behind(Filter::of(written, parts.router.asn, parts.strictness)?)
             .before(written.accept_graceful_shutdown.then_some(Shutdown::Tagged)),
-        export: policy(written.export.as_ref(), unfiltered)?,
+        export: policy(written.export.as_ref(), unfiltered)?
+            .sparing(Defects::of(software, families, &withheld)),
         addresses: parts.addresses.of_group(written)?,
         local_as,
         meshed_cluster: is_meshed.map(|_| cluster_id(written, parts.router)),
         private_as: PrivateAs::of(written, peer)?,
         default_routes: default_route::of(written, &of_default, parts.router, local_as)?,
         accept_own: written.accept_own.as_deref() == Some(&true),
-        vpls_block_in_key: written.vpls_block_in_key,
+        software,
+        spared_families: listed.iter().filter(|&it| !families.contains(it)).collect(),
+        vpls_block_in_key: (written.vpls_block_in_key).unwrap_or(software.has_block_in_key()),
         ambiguous_labels: written.ambiguous_labels,
-        withheld: crate::policy::withheld(written),
+        withheld,
         // We forward nothing, so not even eBGP peers get our address (RFC 7947 section 2.2.1).
         next_hop: written.next_hop.unwrap_or(NextHop::Keep),
         max_prefixes: memory::max_prefixes(written)?,
-        max_prefixes_in: memory::max_prefixes_in(written, families)?,
+        max_prefixes_in: memory::max_prefixes_in(written, listed)?,
         warn_at_prefixes: memory::warn_at_prefixes(written)?,
         hold_down: written.hold_down.unwrap_or(memory::DEFAULT_HOLD_DOWN_S),
         keys: crate::keys::of_group(written, &parts.key_chains)?,
@@ -165,14 +180,14 @@ fn group(
         tcp_sack_prompt: written.tcp_sack_prompt.unwrap_or(false),
         send_hold_time: send_hold_time(written)?,
         extended_messages: written.extended_messages.unwrap_or(true),
-        graceful_restart: crate::restart::offer(written, families)?,
+        graceful_restart: crate::restart::offer(written, listed, families)?,
         bfd: crate::bfd::bfd(&written.bfd)?,
         max_restart_time: *written.max_restart_time.as_deref().unwrap_or(&u16::MAX),
         local_role: written.local_role.as_deref().copied(),
         accept_flowspec: (written.accept_flowspec).unwrap_or(written.role != Role::Ebgp),
         require_role: written.require_role.as_deref() == Some(&true),
-        rt_constrain: crate::RtConstrain::of(written, families)?,
-        add_path: location::add_path(&written.add_path, families)?,
+        rt_constrain: crate::RtConstrain::of(written, listed, families)?,
+        add_path: location::add_path(&written.add_path, listed, software)?,
         location: match &written.location {
             Some(name) => resolve("igp.location", name, locations)?,
             None => LocationId::OWN,

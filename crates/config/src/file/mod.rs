@@ -18,7 +18,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Deserialize;
 
 use crate::error::Mistake;
-use crate::{Mode, NextHop, Role, Secret};
+use crate::{Mode, NextHop, Role, Secret, Software};
 pub(crate) use features::{
     BfdKeys, CollectorKeys, Removal, RpkiKeys, RtConstrainKeys, Sent, SyslogKeys,
 };
@@ -420,9 +420,12 @@ pub(crate) struct Group {
     /// Give a LOCAL_PREF of 0 to the routes that come with the community `graceful-shutdown` (RFC 8326).
     #[serde(default)]
     pub(crate) accept_graceful_shutdown: bool,
-    /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own, such as GoBGP.
-    #[serde(default)]
-    pub(crate) vpls_block_in_key: bool,
+    /// The program that these peers run. They are spared the valid routes and capabilities on which it is known to fail.
+    /// Default: "conforming".
+    pub(crate) software: Option<At<Software>>,
+    /// Withdraw a replaced VPLS label block. Only for peers that treat each block as a route of its own.
+    /// Default: false, but true for GoBGP's `software`.
+    pub(crate) vpls_block_in_key: Option<bool>,
     /// How to read labels that fit both one label and a stack, from a peer without the Multiple Labels capability.
     /// Default: "refuse". BIRD, GoBGP and ExaBGP mean "stack".
     #[serde(default)]

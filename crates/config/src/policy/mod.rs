@@ -37,6 +37,7 @@ use bgp::{AsPath, Attributes, Family};
 
 use crate::Verdict;
 use crate::file::policy as written;
+use crate::software::Defects;
 use as_path::{Expression, Text};
 pub use as_ranges::has_as_range;
 pub(crate) use as_ranges::most_growth as growth_by_ranges;
@@ -80,6 +81,8 @@ pub struct Policy {
     marks: OnceLock<Option<Vec<Mark>>>,
     default: Verdict,
     shutdown: Option<Shutdown>,
+    /// Only a group's export policy has these. A route that its terms accept is rejected if it is among them.
+    defects: Option<Defects>,
     constant: Option<Verdict>,
     is_selective: bool,
     validates: bool,
@@ -105,6 +108,7 @@ impl Policy {
         Policy {
             chain,
             shutdown: None,
+            defects: None,
             index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(|it| it.is_selective()),
@@ -143,6 +147,34 @@ impl Policy {
             filter,
             ..self.copy()
         })
+    }
+
+    /// This policy as the export policy of a group whose peers have these `defects`.
+    pub(crate) fn sparing(self: Arc<Self>, defects: Option<Defects>) -> Arc<Policy> {
+        let Some(it) = defects.filter(|_| self.constant != Some(Verdict::Reject)) else {
+            return self;
+        };
+        Arc::new(Policy {
+            defects,
+            constant: None,
+            is_selective: self.is_selective || it.is_selective,
+            fingerprint: crate::fingerprint(&(self.fingerprint, it)),
+            fingerprint_of_terms: crate::fingerprint(&(self.fingerprint_of_terms, it)),
+            ..self.copy()
+        })
+    }
+
+    /// What the group's software fails on in a route, if that is why a run which ended at the term
+    /// of this `number`, and left these `attrs`, has rejected it.
+    pub fn defect(
+        &self,
+        number: usize,
+        to: Destination,
+        attrs: &Attributes,
+    ) -> Option<&'static str> {
+        let verdict = self.terms.get(number).and_then(|it| it.verdict);
+        (verdict.unwrap_or(self.default) == Verdict::Accept).then_some(())?;
+        self.defects?.in_route(to, attrs)
     }
 
     fn copy(&self) -> Policy {
@@ -313,11 +345,12 @@ impl Policy {
         matched: impl FnMut(usize),
     ) -> (Verdict, HasSet) {
         let is_shut_down = (self.shutdown).is_some_and(|it| it.covers(to.family(), attrs));
-        let result = self.run_terms(known, to, peer, attrs, own_asn, matched);
+        let (verdict, has_set) = self.run_terms(known, to, peer, attrs, own_asn, matched);
         if is_shut_down {
             Shutdown::apply(attrs);
         }
-        result
+        let is_harmful = (self.defects).is_some_and(|it| it.in_route(to, attrs).is_some());
+        (if is_harmful { Verdict::Reject } else { verdict }, has_set)
     }
 
     #[inline]
@@ -513,12 +546,16 @@ impl Policy {
 
     /// Destinations of one family and class get the same result, given the same attributes and peer.
     pub fn class(&self, to: Destination) -> u64 {
-        match &self.term_index {
+        let of_terms = match &self.term_index {
             Some(index) => self.class_among(index.selective_for(to).into_numbers(), to),
             None => {
                 let is_selective = |&number: &usize| self.terms[number].is_selective();
                 self.class_among((0..self.terms.len()).filter(is_selective), to)
             }
+        };
+        match self.defects.and_then(|it| it.in_key(to)) {
+            Some(_) => xxhash_rust::xxh3::xxh3_64(&of_terms.to_le_bytes()),
+            None => of_terms,
         }
     }
 

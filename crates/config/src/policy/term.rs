@@ -30,6 +30,7 @@ pub struct Destination {
     pub(super) prefix: Option<Prefix>,
     rd: Option<RouteDistinguisher>,
     route_type: Option<u8>,
+    has_ipv6_originator: bool,
     validity: Option<Validity>,
 }
 
@@ -42,6 +43,7 @@ impl Destination {
             prefix: F::prefix(key),
             rd: F::rd(key),
             route_type: F::route_type(key),
+            has_ipv6_originator: F::has_ipv6_originator(key),
             validity: None,
         }
     }
@@ -63,6 +65,14 @@ impl Destination {
         self.rd
     }
 
+    pub(crate) fn has_ipv6_originator(self) -> bool {
+        self.has_ipv6_originator
+    }
+
+    pub(crate) fn route_type_name(self) -> Option<&'static str> {
+        self.family.route_type_name(self.route_type?)
+    }
+
     /// Its family.
     pub fn family(self) -> Family {
         self.family
@@ -76,6 +86,7 @@ impl From<Prefix> for Destination {
             prefix: Some(prefix),
             rd: None,
             route_type: None,
+            has_ipv6_originator: false,
             validity: None,
         }
     }

@@ -43,6 +43,8 @@ pub enum Withheld {
     Community(&'static str),
     /// By the term of this number.
     Policy(usize),
+    /// The software of the peer's group fails on this in it.
+    Software(&'static str),
     /// By the roles of RFC 9234.
     Leak,
     /// The session cannot carry a next hop of its IP version.
@@ -235,7 +237,8 @@ impl Outbound {
             note,
         );
         if verdict == Verdict::Reject {
-            return Some(Withheld::Policy(last_term));
+            let defect = group.export.defect(last_term, to, &attrs);
+            return Some(defect.map_or(Withheld::Policy(last_term), Withheld::Software));
         }
         let role = (group.local_role).filter(|_| bgp::Relation::applies_to(key.family()));
         (role.is_some_and(|it| !it.release(&mut attrs, group.local_as.of_session())))
@@ -244,10 +247,20 @@ impl Outbound {
 
     /// Why it has withheld a path.
     pub fn describe(&self, family: Family, withheld: Withheld) -> String {
-        let Group { name, export, .. } = &*self.group;
+        let Group {
+            name,
+            export,
+            software,
+            ..
+        } = &*self.group;
         match withheld {
             Withheld::Family if self.group.families.contains(family) => {
                 format!("the session does not carry {family}, which the peer has not agreed to")
+            }
+            Withheld::Family if self.group.spared_families.contains(family) => {
+                format!(
+                    "{software} fails on {family}, so it is not offered (`software` of group {name})"
+                )
             }
             Withheld::Family => format!("{family} is not among the `families` of group {name}"),
             Withheld::OwnDefault => format!(
@@ -268,6 +281,9 @@ impl Outbound {
             Withheld::Community(community) => format!("it has the community {community}"),
             Withheld::Policy(term) => {
                 format!("refused on export by {}", export.describe_term(term))
+            }
+            Withheld::Software(defect) => {
+                format!("{software} fails on {defect} (`software` of group {name})")
             }
             Withheld::Leak => {
                 format!("it would be a route leak (`local_role` of group {name}, RFC 9234)")

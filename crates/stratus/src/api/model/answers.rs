@@ -45,7 +45,7 @@ pub(crate) enum Cause {
     NotAskedFor,
     /// It has NO_ADVERTISE, NO_EXPORT or NO_EXPORT_SUBCONFED.
     Community,
-    /// By a policy or by `client_to_client`, or as a leak.
+    /// By a policy, `client_to_client` or `software`, or as a leak.
     RefusedOnExport,
     /// The session does not carry its family.
     Family,

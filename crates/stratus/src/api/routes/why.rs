@@ -264,6 +264,7 @@ fn cause_of(withheld: Withheld) -> Cause {
         Withheld::NextHop => Cause::NextHop,
         Withheld::TooLong | Withheld::Labels => Cause::TooLong,
         Withheld::Policy(_)
+        | Withheld::Software(_)
         | Withheld::Leak
         | Withheld::Clients
         | Withheld::OwnDefault
