@@ -7,6 +7,42 @@ use socket2::{Domain, Socket, Type};
 /// The length of `nlmsghdr`.
 const HEADER: usize = 16;
 
+/// The length of `ifinfomsg`.
+const LINK_HEAD: usize = 16;
+
+/// What the kernel says of one interface.
+pub(crate) struct Link(Vec<u8>);
+
+impl Link {
+    /// This waits for a lock that any program on the machine can hold.
+    pub(crate) fn read(socket: &Socket, index: i32) -> io::Result<Link> {
+        let mut request = [0; LINK_HEAD];
+        request[4..8].copy_from_slice(&index.to_ne_bytes());
+        let answer = ask(socket, libc::RTM_GETLINK, libc::NLM_F_ACK, &request)?.concat();
+        Ok(Link::new(answer).ok_or(io::ErrorKind::InvalidData)?)
+    }
+
+    /// From the body of an RTM_NEWLINK.
+    pub(crate) fn new(body: Vec<u8>) -> Option<Link> {
+        (body.len() >= LINK_HEAD).then_some(Link(body))
+    }
+
+    /// The value of an attribute, by its type and those of the attributes around it.
+    pub(crate) fn get(&self, path: &[u16]) -> Option<&[u8]> {
+        path.iter().copied().try_fold(&self.0[LINK_HEAD..], find)
+    }
+
+    /// The driver sets this at once, unlike IFF_RUNNING.
+    pub(crate) fn has_carrier(&self) -> bool {
+        self.get(&[libc::IFLA_CARRIER]) != Some(&[0])
+    }
+}
+
+/// The value of the first attribute of this type.
+pub(crate) fn find(all: &[u8], kind: u16) -> Option<&[u8]> {
+    attributes(all).find(|it| it.0 == kind).map(|it| it.1)
+}
+
 pub(crate) fn open() -> io::Result<Socket> {
     let route = Some(libc::NETLINK_ROUTE.into());
     Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, route)

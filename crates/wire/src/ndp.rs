@@ -55,10 +55,15 @@ pub(crate) fn link_local(Mac([a, b, c, d, e, f]): Mac) -> Ipv6Addr {
     Ipv6Addr::from_bits(0xfe80 << 112 | u128::from(interface))
 }
 
+/// The multicast group to which solicitations for `target` go (RFC 4291 section 2.7.1).
+pub fn solicited_node(target: Ipv6Addr) -> Ipv6Addr {
+    let [.., x, y, z] = target.octets();
+    [0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff, x, y, z].into()
+}
+
 /// Asks for `target` from our link-local address, which no other node shares.
 pub(crate) fn probe(from: Mac, target: Ipv6Addr) -> Frame {
-    let [.., x, y, z] = target.octets();
-    let group = [0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff, x, y, z].into();
+    let group = solicited_node(target);
     let parts: [&[u8]; 4] = [
         &[SOLICITATION, 0, 0, 0, 0, 0, 0, 0],
         &target.octets(),

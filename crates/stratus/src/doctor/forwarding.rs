@@ -6,7 +6,7 @@ use std::io;
 use std::net::IpAddr;
 
 use super::check::{Check, Outcome};
-use crate::netlink::{self, ask, attributes, put_attribute};
+use crate::netlink::{self, Link, ask, find, put_attribute};
 
 /// From `linux/netconf.h`.
 const NETCONFA_IFINDEX: u16 = 1;
@@ -15,9 +15,8 @@ const ALL_INTERFACES: i32 = -1;
 /// From `linux/if_link.h` and `linux/ipv6.h`.
 const IFLA_INET6_CONF: u16 = 2;
 const DEVCONF_FORCE_FORWARDING: usize = 59;
-/// The lengths of `netconfmsg` and `ifinfomsg`, with padding.
+/// The length of `netconfmsg`, with padding.
 const NETCONF_HEAD: usize = 4;
-const LINK_HEAD: usize = 16;
 
 /// What is wrong or unknown on the `interface` with this `index`, in the IP versions of the service `addresses`.
 pub(super) fn examine(node: &str, interface: &str, index: i32, addresses: &[IpAddr]) -> Vec<Check> {
@@ -75,23 +74,10 @@ fn forwards(family: i32, index: i32) -> io::Result<bool> {
 
 /// An older kernel has no such setting, and an interface without IPv6 has none at all.
 fn is_forced(index: i32) -> io::Result<bool> {
-    let mut request = [0; LINK_HEAD];
-    request[4..8].copy_from_slice(&index.to_ne_bytes());
-    let answer = ask(
-        &netlink::open()?,
-        libc::RTM_GETLINK,
-        libc::NLM_F_ACK,
-        &request,
-    )?
-    .concat();
-    let link = answer.get(LINK_HEAD..).ok_or(io::ErrorKind::InvalidData)?;
+    let link = Link::read(&netlink::open()?, index)?;
     let path = [libc::IFLA_AF_SPEC, libc::AF_INET6 as u16, IFLA_INET6_CONF];
-    let settings = path.into_iter().try_fold(link, find).unwrap_or_default();
+    let settings = link.get(&path).unwrap_or_default();
     Ok((settings.chunks(4).nth(DEVCONF_FORCE_FORWARDING)).is_some_and(|it| it != [0; 4]))
-}
-
-fn find(all: &[u8], kind: u16) -> Option<&[u8]> {
-    attributes(all).find(|it| it.0 == kind).map(|it| it.1)
 }
 
 #[test]

@@ -9,7 +9,7 @@ use wire::Mac;
 
 use super::check::{Check, Outcome};
 use super::segment::{Segment, Segmentation};
-use super::{forwarding, speed};
+use super::{bond, forwarding, speed};
 
 /// What a node has found.
 #[derive(Default, Serialize, Deserialize)]
@@ -49,6 +49,11 @@ impl Host {
                 return host;
             }
         };
+        // Every later finding would blame the network for it.
+        if let Some(fault) = bond::fault(&node.interface, segment.interface.index) {
+            note(Err(fault));
+            return host;
+        }
         let vips = if nodes.is_some() {
             config.vips()
         } else {

@@ -17,8 +17,8 @@ use std::net::IpAddr;
 use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId, hashed_slot};
 use ipnet::IpNet;
 use libc::{
-    BPF_A, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH, BPF_MUL,
-    BPF_RET, BPF_RSH, BPF_SUB, BPF_XOR,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH,
+    BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_XOR,
 };
 use node::{FilterSpec, Flow, TagKey, Trust};
 use wire::Mac;
@@ -32,7 +32,7 @@ const MOST_NODES: usize = 24;
 /// So many of each family's widest ranges are compared one by one.
 const WIDE_RANGES: usize = 16;
 /// What the Bloom filters may take together, at two and a half instructions a word.
-const BLOOM_WORDS: usize = 993;
+const BLOOM_WORDS: usize = 991;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
@@ -54,6 +54,7 @@ const TAG_HASHES: [u32; 2] = [10, 11];
 const IS_HANDED_ON: u32 = 12;
 const IS_MORE_THAN_ACK: u32 = 13;
 
+const SOURCE_MAC_AT: u32 = (libc::SKF_LL_OFF + 6) as u32;
 const NEXT_HEADER_AT: u32 = 6;
 const FRAGMENT_AT: u32 = 6;
 
@@ -182,7 +183,7 @@ impl Rules {
     fn if_from_a_node(&self, queue: Queue) -> Code {
         let nodes = self.nodes.iter().take(MOST_NODES);
         nodes
-            .flat_map(|&mac| if_all(is_from(mac), queue.pick()))
+            .flat_map(|&mac| if_all(is_mac(mac, BPF_ABS, SOURCE_MAC_AT), queue.pick()))
             .collect()
     }
 
@@ -195,7 +196,7 @@ impl Rules {
         }
     }
 
-    /// Runs `body` if a gateway's address lies at `at`, and the frame is from its pinned MAC, if any.
+    /// Runs `body` if a gateway's address lies at `at`, and its pinned MAC, if any, at X.
     fn if_gateway(&self, is_ipv4: bool, at: u32, body: Code) -> Code {
         let found = self
             .gateways
@@ -204,7 +205,7 @@ impl Rules {
         let test = |&(gateway, pinned): &(IpAddr, Option<Mac>)| {
             let tests = is_in(gateway.into(), at).into_iter();
             if_all(
-                tests.chain(pinned.into_iter().flat_map(is_from)),
+                tests.chain(pinned.into_iter().flat_map(|it| is_mac(it, BPF_IND, 0))),
                 body.clone(),
             )
         };
@@ -212,13 +213,15 @@ impl Rules {
     }
 
     fn arp(&self) -> Code {
-        let (operation_at, reply, sender_at) = (6, 2, 14);
+        // A VRRP router names its virtual MAC in the message, and sends that from its own (RFC 9568 section 8.1.2).
+        let (operation_at, reply, sender_mac_at, sender_at) = (6, 2, 8, 14);
         let answer = if_all(
             [(load(BPF_H, operation_at), reply)],
             Queue::GatewayAnswers.pick(),
         );
         let from_gateway = [answer, Queue::GatewayQuestions.pick()].concat();
         [
+            op(BPF_LDX | BPF_IMM, sender_mac_at),
             self.if_gateway(true, sender_at, from_gateway),
             Queue::Discovery.pick(),
         ]
@@ -279,6 +282,10 @@ impl Rules {
     fn ipv6(&self) -> Code {
         let (hop_limit_at, source_at, header_bytes, target_at) = (7, 8, 40, 48);
         let (too_big, solicitation, advertisement) = (2, 135, 136);
+        // The MAC in an advertisement's one option counts, as in ARP (RFC 9568 section 8.2.2).
+        let (length_at, with_one_option, option_mac_at) = (4, 32, 66);
+        let to_option = op(BPF_LDX | BPF_IMM, option_mac_at);
+        let to_option = if_all([(load(BPF_H, length_at), with_one_option)], to_option);
         let discovery = |at, queue: Queue| {
             [
                 // RFC 4861 sections 7.1.1 and 7.1.2. Anybody can have the gateway forward the rest.
@@ -289,11 +296,13 @@ impl Rules {
             ]
             .concat()
         };
+        let answer = [to_option, discovery(target_at, Queue::GatewayAnswers)];
         let icmp = [
+            op(BPF_LDX | BPF_IMM, SOURCE_MAC_AT),
             load(BPF_B, header_bytes),
             if_is(too_big, Queue::TooBig.pick()),
             if_is(solicitation, discovery(source_at, Queue::GatewayQuestions)),
-            if_is(advertisement, discovery(target_at, Queue::GatewayAnswers)),
+            if_is(advertisement, answer.concat()),
             Queue::Pings.pick(),
         ];
         let wanted = [
@@ -616,9 +625,9 @@ fn is_in(range: IpNet, at: u32) -> Vec<(Code, u32)> {
     parts.zip((at..).step_by(4)).filter_map(test).collect()
 }
 
-/// The tests of whether a frame was sent by `mac`.
-fn is_from(Mac([a, b, c, d, e, f]): Mac) -> [(Code, u32); 2] {
-    let at = (libc::SKF_LL_OFF + 6) as u32;
+/// The tests of whether this MAC lies at `at`, which `mode` makes absolute or relative to X.
+fn is_mac(Mac([a, b, c, d, e, f]): Mac, mode: u32, at: u32) -> [(Code, u32); 2] {
+    let load = |size, at| op(BPF_LD | size | mode, at);
     [
         (load(BPF_W, at + 2), u32::from_be_bytes([c, d, e, f])),
         (load(BPF_H, at), u16::from_be_bytes([a, b]).into()),

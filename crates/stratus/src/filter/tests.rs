@@ -348,7 +348,9 @@ fn each_kind_of_frame_has_its_queue_also_after_the_link_has_flapped() {
         assert_eq!(bench.sort(&frame), queue, "{frame:02x?}");
     }
     assert_eq!(bench.sort_from(NODE, &[0x88, 0xb5]), Queue::Sessions);
-    assert_eq!(bench.sort_from(NODE, &arp(2, gateway)), Queue::Discovery);
+    let mut forged = arp(2, gateway);
+    forged[10..16].copy_from_slice(&NODE.0);
+    assert_eq!(bench.sort_from(NODE, &forged), Queue::Discovery);
     let (question, trusted) = (arp(1, other), segment(scattered(2), 5000, ACK));
     for (from, to, frame, queue) in [
         (SENDER, [0xff; 6], &question, Queue::Discovery),
@@ -360,6 +362,42 @@ fn each_kind_of_frame_has_its_queue_also_after_the_link_has_flapped() {
             queue,
             "{from} to {to:?}"
         );
+    }
+}
+
+#[test]
+fn bug_1884_a_pinned_vrrp_gateway_may_answer_from_its_physical_mac() {
+    if run_in_namespace("bug_1884") {
+        return;
+    }
+    let (mut rules, physical) = (rules(4), Mac([6; 6]));
+    rules.gateways[1].1 = Some(SENDER);
+    let mut bench = Bench::new(&rules);
+    let advertisement = |mac: Mac| {
+        let body = [
+            &[136, 0, 0, 0, 0, 0, 0, 0, 0xfe, 0x80][..],
+            &[0; 13],
+            &[1, 2, 1],
+            &mac.0,
+        ];
+        let mut frame = packet(address("fe80::1"), 58, &body.concat());
+        frame[7] = 32;
+        frame
+    };
+    for (frame, queue) in [
+        (arp(2, [192, 0, 2, 254]), Queue::GatewayAnswers),
+        (advertisement(SENDER), Queue::GatewayAnswers),
+        (advertisement(physical), Queue::Discovery),
+    ] {
+        assert_eq!(bench.sort_from(physical, &frame), queue, "{frame:02x?}");
+    }
+    let mut without_option = advertisement(physical);
+    without_option[7] = 24;
+    for (from, queue) in [
+        (SENDER, Queue::GatewayAnswers),
+        (physical, Queue::Discovery),
+    ] {
+        assert_eq!(bench.sort_from(from, &without_option), queue);
     }
 }
 
