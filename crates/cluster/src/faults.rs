@@ -78,8 +78,8 @@ impl Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Fault::Unheard => "peers were not heard through its doors",
-            Fault::NoIngress => "packets for its doors do not reach it",
+            Fault::Unheard => "peers were not heard through its ingress addresses",
+            Fault::NoIngress => "packets for its ingress addresses do not reach it",
             Fault::PeersUnreachable => "its packets do not reach the peers",
             Fault::NoCarrier => "its link to the peers is down",
             Fault::Unresponsive => "it has stopped answering",

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
-    /// The nodes share a segment with the router, and doors move by ARP and neighbour discovery.
+    /// The nodes share a segment with the router, and ingress addresses move by ARP and neighbour discovery.
     #[default]
     Link,
     /// Each node announces the service addresses to its gateways over BGP, from any rack or subnet.

@@ -51,8 +51,9 @@ impl<'a> ServiceAddresses<'a> {
             return Ok(ours);
         };
         for address in one_of_each_family(written)? {
-            let problem =
-                format!("{address} is no host's address, or that of a node, a gateway or a door");
+            let problem = format!(
+                "{address} is no host's address, or that of a node, a gateway or an entry of `doors`"
+            );
             let is_free = bgp::is_host(address) && !self.taken.contains(&address);
             require(
                 is_free,

@@ -127,7 +127,7 @@ pub(crate) fn risk(old: &Config, new: &Config, peers: IpNet) -> Option<&'static 
         ),
         (
             was.vips.iter().any(|vip| !is.vips.contains(vip)),
-            "the router may still send to a door that goes",
+            "the router may still send to an ingress address that goes",
         ),
         (
             pairs().any(|(was, is)| was.address != is.address),

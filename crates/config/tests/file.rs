@@ -112,7 +112,10 @@ fn routed_steering_needs_a_router_for_every_address_and_no_vips() {
     );
     for (keys, says) in [
         ("mode = 'routed'\ngateways = ['2001:db8::9']", "no router"),
-        ("mode = 'routed'\ndoors = ['198.18.0.101']", "has no doors"),
+        (
+            "mode = 'routed'\ndoors = ['198.18.0.101']",
+            "has no ingress addresses",
+        ),
         ("mode = 'routed'\non_link = ['10.0.0.0/8']", "no shared"),
         ("asn = 65100", "announces nothing"),
         ("password = 'key'", "no session with the router"),

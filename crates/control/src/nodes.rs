@@ -53,7 +53,7 @@ pub struct Node {
     pub name: String,
     /// "up", "down", "joining", "draining" or "drained", or "unsaved" if it is up but cannot save.
     pub state: String,
-    /// Why it is down, or why it is up but has lost its doors or its sessions.
+    /// Why it is down, or why it is up but has lost its ingress addresses or its sessions.
     pub fault: Option<String>,
     /// In place of `fault`: what speaks against it, and why that proves nothing.
     pub suspicion: Option<String>,
@@ -226,8 +226,8 @@ fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
         Role::NoVips | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
             Some("nothing has moved, as only drained nodes are better off; undrain one")
         }
-        Role::NoVips => Some("its doors have moved"),
-        Role::NoSessions => Some("its doors and sessions have moved"),
+        Role::NoVips => Some("its ingress addresses have moved"),
+        Role::NoSessions => Some("its ingress addresses and sessions have moved"),
         Role::Suspended => Some("it is suspended, and its work has moved"),
         Role::OutOfService => Some("it is out of service"),
     }

@@ -25,7 +25,7 @@ def check(net):
     net.sh(None, ";".join(f"nft 'add rule bridge t c {way}ifname n1-eth1 meta l4proto tcp drop'" for way in os.environ.get("WAYS", "io")))
     since = time.monotonic()
     time.sleep(40)
-    print(*net.log("doors|role")[:12], sep="\n")
+    print(*net.log("ingress addresses|role")[:12], sep="\n")
     return ended(load.sources + load.listeners, since)
 
 

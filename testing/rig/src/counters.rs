@@ -103,9 +103,13 @@ impl Rig {
             depositions,
             ingress_failovers: (0..self.nodes())
                 .map(|it| {
-                    self.log_tail(it, usize::MAX)
-                        .matches("moving the doors off")
-                        .count()
+                    // The second is what 4833e38c logs.
+                    let log = self.log_tail(it, usize::MAX);
+                    let lines = ["moving the ingress addresses off", "moving the doors off"];
+                    lines
+                        .map(|line| log.matches(line).count())
+                        .iter()
+                        .sum::<usize>()
                 })
                 .sum(),
         })

@@ -49,7 +49,10 @@ impl Joins {
         let mut joins = self.begun.iter();
         let (&(slot, joiner), &(_, allowed)) = joins.find(|(_, it)| now.since(it.0) >= it.1)?;
         self.next_try.insert((slot, joiner.node), 2 * allowed);
-        tracing::warn!(slot = slot.0, "a copy does not finish, and is begun again");
+        tracing::warn!(
+            partition = slot.0,
+            "a copy does not finish, and is begun again"
+        );
         Some(Move::Slot {
             slot,
             epoch: slots[usize::from(slot.0)].epoch,

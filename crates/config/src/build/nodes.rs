@@ -48,7 +48,7 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
     if written.mode == Mode::Routed {
         if let Some(vip) = written.vips.first() {
             let remedy = "remove `doors`: every node draws traffic by its own route";
-            return Err(vip.mistake("`routed` steering has no doors", remedy));
+            return Err(vip.mistake("`routed` steering has no ingress addresses", remedy));
         }
         if let Some(range) = written.on_link.first() {
             let remedy = "remove `on_link`: every peer is reached through a gateway";
@@ -68,10 +68,10 @@ pub(super) fn steering(file: &File, router: &Router) -> Checked<Steering> {
             !taken.iter().any(|list| list.contains(&**vip)),
             vip,
             &format!(
-                "{} is a service address, a gateway or a door already",
+                "{} is a service address, a gateway or an ingress address already",
                 **vip
             ),
-            "give each door an unused address on the nodes' segment",
+            "list only unused addresses of the nodes' segment in `doors`",
         )?;
         vips.push(**vip);
     }
@@ -158,7 +158,7 @@ pub(super) fn require_unused_vips(file: &File, nodes: &[Node]) -> Checked<()> {
             let problem = format!("{} is an address or a gateway of node {}", **vip, node.name);
             return Err(vip.mistake(
                 problem,
-                "give each door an unused address on the nodes' segment",
+                "list only unused addresses of the nodes' segment in `doors`",
             ));
         }
     }

@@ -37,7 +37,7 @@ impl PinCounts {
 
     fn remove(&mut self, pin: (Pin, Reading)) {
         let Entry::Occupied(mut count) = self.0.entry(pin) else {
-            unreachable!("the pins of a slot's last report have been counted");
+            unreachable!("the pins of a partition's last report have been counted");
         };
         *count.get_mut() -= 1;
         if *count.get() == 0 {

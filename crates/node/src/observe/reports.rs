@@ -48,7 +48,7 @@ pub struct Stats {
     pub counters: Counters,
     /// Its memory budget, and what it is spent on.
     pub memory: MemoryStats,
-    /// The peers of its slots that are held down.
+    /// The peers of its partitions that are held down.
     pub held_down_peers: u64,
     /// The known peers whose tables it still awaits after a restart of the cluster.
     pub awaited_peers: u64,
@@ -72,7 +72,7 @@ pub struct BrokenDataPath {
     pub to: String,
     /// 4 or 6.
     pub ip_version: u8,
-    /// They go through the router to a door of that node, and not straight across the segment.
+    /// They go through the router to an ingress address of that node, and not straight across the segment.
     pub through_router: bool,
     /// For how many seconds it has been broken.
     pub for_s: u64,
@@ -491,7 +491,7 @@ impl std::iter::Sum for Received {
     }
 }
 
-/// The slots and shards whose sessions and paths a node's [`Stats`] count.
+/// The partitions and shards whose sessions and paths a node's [`Stats`] count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub(crate) slots: BTreeSet<SlotId>,

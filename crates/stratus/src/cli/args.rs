@@ -212,7 +212,7 @@ pub(super) enum Show {
     },
     /// The prefixes and peers with the most changes of best path
     Churn(super::history::Churn),
-    /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
+    /// The nodes, and each one's sessions, standby copies, shards, and ingress addresses (VIPs or ECMP next hops)
     Cluster,
     /// The RPKI caches, and the number of ROAs in use
     Rpki {

@@ -147,7 +147,7 @@ fn broken_data_paths(node: &Node) -> String {
     let mut text = String::new();
     for way in &stats.broken_data_paths {
         let (by, remedy) = match way.through_router {
-            true => ("through the router to a door of", ""),
+            true => ("through the router to an ingress address of", ""),
             false => ("to", "; peers' packets take the nodes' own link instead"),
         };
         let (from, to, ip, time) = (&way.from, &way.to, way.ip_version, duration(way.for_s));
@@ -232,11 +232,11 @@ pub(super) fn cluster(all: &Summary) -> String {
         ]
     });
     let heading = heading(
-        "NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS, LOSS, RTT, MEMORY, RELEASE, COMMIT",
+        "NODE, STATE, ZONE, SESSIONS, COPIES, PARTITIONS, SHARDS, PATHS, INGRESS, LOSS, RTT, MEMORY, RELEASE, COMMIT",
     );
     summary(all)
         + &format!(
-            "Cluster id: {}\nDuty: {}\n\n",
+            "Cluster id: {}\nMode: {}\n\n",
             all.cluster.id, all.cluster.cluster_mode
         )
         + &table([heading].into_iter().chain(rows))

@@ -70,7 +70,7 @@ impl Slots {
             let owner = self
                 .owned
                 .get_mut(slot)
-                .expect("batches are for owned slots");
+                .expect("batches are for owned partitions");
             owner
                 .followers
                 .append(&mut owner.journal, batch, 0, &mut self.links);

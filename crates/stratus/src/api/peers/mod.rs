@@ -122,8 +122,9 @@ pub(super) async fn clear(
         ))
     };
     let clearing = api.try_to_ask::<Option<Clearing>>(owner, question).await;
-    let moving =
-        || Failure::unavailable("this peer's slot is moving; nothing was done, so try again");
+    let moving = || {
+        Failure::unavailable("this peer is moving to another node; nothing was done, so try again")
+    };
     let clearing = clearing.ok_or_else(unconfirmed)?.ok_or_else(moving)?;
     if clearing.is_empty() {
         return Err(Failure::not_found(format!(
