@@ -11,8 +11,7 @@ use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
-use crate::policy::{Filter, Policies, Shutdown, Vars};
-use crate::software::Defects;
+use crate::policy::{Defects, Filter, Policies, Shutdown, Vars};
 use crate::{
     Group, LocalAs, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Router, Verdict,
     default_route, location, memory,

@@ -9,7 +9,8 @@ use wire::Mac;
 
 use super::check::{Check, Outcome};
 use super::segment::{Segment, Segmentation};
-use super::{bond, forwarding, speed};
+use super::{forwarding, speed};
+use crate::bond;
 
 /// What a node has found.
 #[derive(Default, Serialize, Deserialize)]

@@ -3,14 +3,12 @@
 //! What a node can prove by itself is in `host`. What takes two is asked of them by the API
 //! (`api/nodes/doctor.rs`). Both send real frames, through a `segment` socket of their own.
 
-mod bond;
 mod check;
 mod forwarding;
 mod host;
 mod segment;
 mod speed;
 
-pub(crate) use bond::fault as bond_fault;
 pub(crate) use check::{Check, Outcome};
 pub(crate) use host::Host;
 pub(crate) use segment::{Claim, Exchange, Segment};

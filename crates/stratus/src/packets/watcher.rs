@@ -18,7 +18,7 @@ use socket2::{Domain, Socket, Type};
 use tracing::warn;
 
 use crate::{
-    doctor,
+    bond,
     netlink::{self, Link},
     spawn, sys,
 };
@@ -102,7 +102,7 @@ impl Watcher {
             return;
         };
         if old_index != Some(index)
-            && let Some(fault) = doctor::bond_fault(&self.interface, index)
+            && let Some(fault) = bond::fault(&self.interface, index)
         {
             warn!("{fault}");
         }
