@@ -41,7 +41,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | And where neither ARP nor BGP can move the address? | [steering-hook](steering-hook.md) |
 | Why does a planned move cost a peer no retransmission? | [replay-buffer](replay-buffer.md) |
 | Why our own codec, and what where the RFCs leave a choice? | [bgp-codec](bgp-codec.md) |
-| What is done about attributes that harm other routers? | [poisoned-attributes](poisoned-attributes.md) |
+| What is done about attributes that harm other routers? | [poisoned-attributes](poisoned-attributes.md), [peer-software](peer-software.md) |
 | How are a restarting peer's routes kept? | [graceful-restart](graceful-restart.md) |
 
 ## Routes
@@ -74,11 +74,13 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |
 | How does a moved VPN route arrive before its withdrawal? | [withdrawal-order](withdrawal-order.md) |
 | How do PEs keep sharing output through a takeover? | [vpn-takeover](vpn-takeover.md) |
-| Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md) |
+| Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md), [vpn-memory](vpn-memory.md) |
 | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | How do slow clients share theirs, and how far apart are costly passes? | [slow-readers](slow-readers.md) |
 | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md), [keeping-what-fits](keeping-what-fits.md) |
 | How do many update groups share one step? | [factored-encoder](factored-encoder.md) |
+| Where did a carrier's burst wait? | [carrier-burst](carrier-burst.md) |
+| What does a death add to a burst? | [after-a-death](after-a-death.md) |
 | What runs beside the thread that applies and exports? | [first-thread](first-thread.md) |
 | How do streams go on while copies are made? | [streams-beside-copies](streams-beside-copies.md) |
 | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |
@@ -107,7 +109,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Which node is faulty, and what is the least remedy? | [failure-detection](failure-detection.md) |
 | How is a port found that fails in part, and how are its sessions kept? | [watching-the-ways](watching-the-ways.md) |
 | How do heartbeats survive loss, and find a lossy or slow node? | [heartbeats-over-udp](heartbeats-over-udp.md) |
-| How is a dead node told from a busy one, and how soon? | [detection-time](detection-time.md) |
+| How is a dead node told from a busy one, and how soon? | [detection-time](detection-time.md), [one-late-thread](one-late-thread.md) |
 | How does a busy cluster go on before a node is called dead? | [suspension](suspension.md) |
 | How is the next leader found at the first try? | [elections](elections.md) |
 | What may the others do while a slot has no copy in reach? | [slots-out-of-reach](slots-out-of-reach.md) |
@@ -168,6 +170,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | question | entries |
 | --- | --- |
 | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
+| Does release 0.3 keep its promises, and how fast is it? | [check-of-0.3](check-of-0.3.md), [figures-of-0.3](figures-of-0.3.md) |
 | Does release 0.2 keep its promises? | [last-check-of-0.2](last-check-of-0.2.md), [cases-of-0.2](cases-of-0.2.md) |
 | What have the fixes since 0.2.0 cost, and which were undone? | [fixes-after-0.2](fixes-after-0.2.md) |
 | Do the operator's tools and the installation do what was asked? | [operators-check](operators-check.md) |

@@ -1020,12 +1020,18 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1825 | [`diff` named sessions that did not exist](bugs/previews/bug-1825-diff-resets-sessions-that-do-not-exist.md) | mended |
 | 1827 | [the Dockerfile could not build, and the packaged manual had dead links](bugs/bootstrap/bug-1827-image-does-not-build.md) | mended |
 | 1850 | [an eBGP peer's EVPN and SRv6 routes lost their tunnels](bugs/families/bug-1850-ebgp-evpn-loses-its-tunnels.md) | mended |
+| 1851 | [a valid EVPN route reset FRR again and again](bugs/families/bug-1851-valid-evpn-route-resets-frr.md) | **open** without `software` |
 | 1852 | [an export term's link bandwidth never reached an eBGP peer](bugs/families/bug-1852-export-cannot-add-link-bandwidth.md) | mended |
 | 1853 | [`compare --mrt` invented attributes](bugs/compare/bug-1853-compare-invents-attributes.md) | mended |
 | 1854 | [one EVPN route of type 6 cost GoBGP the MACs beside it](bugs/families/bug-1854-smet-route-costs-gobgp-its-macs.md) | mended |
 | 1880 | [routes with attributes just under 4,096 bytes restarted each BMP speaker](bugs/bmp/bug-1880-routes-that-fill-4096-bytes.md) | mended |
 | 1881 | [on a VLAN, Debian 12's kernel refused every large frame](bugs/answers/bug-1881-vlan-refuses-segmentation.md) | mended |
 | 1882 | [a router that policed ARP made healthy nodes faulty](bugs/ingress/bug-1882-router-polices-arp.md) | mended |
+| 1883 | [two modes of bonding did not work, and `doctor` blamed the network](bugs/answers/bug-1883-bonds-that-rewrite-macs.md) | mended |
+| 1884 | [pinning a VRRP gateway removed its protection from floods](bugs/ingress/bug-1884-pinned-vrrp-gateway.md) | mended |
+| 1885 | [`fq_codel` drops frames and reports no overflow](bugs/ingress/bug-1885-fq-codel-drops-silently.md) | measured, and costs no time |
+| 1886 | [nodes joined no multicast group for their IPv6 addresses](bugs/ingress/bug-1886-no-multicast-membership.md) | mended |
+| 1887 | [a lost carrier could go unnoticed for a second](bugs/ingress/bug-1887-lost-carrier-noticed-late.md) | mended |
 | 1890 | [two clusters on one machine could each take 75% of its memory](bugs/upgrade/bug-1890-shadow-outgrows-the-machine.md) | mended |
 | 1891 | [under systemd `doctor` skipped the check of forwarding](bugs/answers/bug-1891-doctor-is-blind-under-the-unit.md) | mended |
 | 1892 | [a change was applied after a partial preview](bugs/previews/bug-1892-change-after-a-partial-preview.md) | mended |
@@ -1077,6 +1083,11 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2591 | [a late answer to a BFD poll ended the peer's next session](bugs/bfd/bug-2591-late-final-ends-the-next-session.md) | mended |
 | 2592 | [a connection lingered for 30 s after the peer's NOTIFICATION](bugs/sessions/bug-2592-notification-lingers.md) | mended |
 | 2593 | [late answers vouched for a time in which BFD packets were lost](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md) | mended |
+| 2620 | [clients wait seconds while a node returns behind a very narrow link](bugs/flow/bug-2620-long-pauses-beside-a-narrow-joiner.md) | **open** |
+| 2682 | [what no share counts takes a node past a small budget](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | **open** |
+| 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
+| 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended |
+| 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | **open** |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.
