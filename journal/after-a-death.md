@@ -14,7 +14,7 @@ All runs here have 6 nodes, 2,500 clients and 50 policies on 32 vCPUs, without L
 
 1. **Maps.** A frame waits until its reader has the map under which it was written, and a node takes in a map only between two turns of export, which last 30 to 100 ms. So each map stalls the links into the later nodes.
    A renewal made 40 to 70 maps a second. Withdraw barriers fell from 300-450 a second to 50-130. A busy prefix then never meets a quiet one, reaches its 16 fallbacks, and waits for an ACK pause. Those lasted up to 0.7 s.
-2. **The review.** With rankings, a new owner queued every route of its shards at once: 15,000 to 20,000 here, behind which changes waited 240 to 640 ms. A full table has three times as many.
+2. **The review.** With rankings, a new owner queued every route of its shards at once: 15,000 here, behind which changes waited 240 to 430 ms. A full table has three times as many.
 3. **Copies** ran at 50 MB/s, and added about 1.5 cores to the sessions' threads.
 4. **Slow readers** that moved were encoded alone, which added a tenth to export's counted work for one second.
 
@@ -43,7 +43,7 @@ Each figure is one death. The review and the slow readers were timed only togeth
 | pauses three times as long, with 32 hand-overs | 170 | 184 |
 | both, 30 intervals, and no evening out | 179 | 202 |
 
-The longest wait in a shard's queue at the death fell from 239-427 ms to 75-124. The slots had three copies again after about 5 s, with or without the changes.
+The longest wait in a shard's queue at the death fell from 239-427 ms to 75-124. The last copy, evening out included, ended 6 to 9 s after the death, against 7 before.
 
 With the cheaper export of the same day, no trace, and 80,000 updates a second, the machine was full before the death. The p99 was 1,154 ms with neither of the two, 731 and 881 with spaced maps, and 565 with both.
 The host took 27, 22, 47 and 5 s of those. **So the pauses' own gain is not proven:** every pair favours them, but by no more than runs differ.
@@ -59,7 +59,7 @@ The host took 27, 22, 47 and 5 s of those. **So the pauses' own gain is not prov
 
 ## Wrong guesses
 
-- That copies cost chiefly processor time. Half their rate left two thirds of the delay. The earlier trace had counted the maps, but only their 0.3 s of processor time.
+- That copies cost chiefly processor time. Half their rate left over half of the delay. The earlier trace had counted the maps, but only their 0.3 s of processor time.
 - That floods were stopped for joiners' old values. That rule never applied.
 - That a returning node takes its table too fast. It needed 10 s for 500,000 prefixes under churn, and delayed nobody meanwhile. With a full table that outlasts the scenario's burst, so `return` mostly times five nodes.
 
