@@ -1,3 +1,71 @@
 # The outside check of 0.3
 
-Somebody who wrote none of the code checks it against [the promises](../testing/promises.md). The early pass is at f786a859.
+Somebody who wrote none of the code checked it against [the promises](../testing/promises.md). This is the early pass, at **f786a859**, made while there was time to mend. It covers no later change.
+
+**Apart from the cases of open bugs, no run showed a lost route, a step back, a gap or a divergent stream.** One showed a dead peer's routes that stayed (bug 2741). The pass is not complete: it had eight cores for an hour.
+
+## What ran
+
+| check | ran | result |
+| --- | --- | --- |
+| The `mended` and `open` cases | 988 of 1,188, among them all 674 of the lighter subjects | Of 979 mended ones, 960 passed at once, and [19 failed](#the-19-failures). Eight open ones showed their bugs, and that of 730 did not, as before. |
+| Ten seeded searches, with fresh seeds and four or six routing threads | all | Passed. Hardly any listed row had enough threads for [lanes](lanes.md), so two of these are rows now. |
+| The audit | 40 of 55 parts | 39 passed. `all-at-once` failed for memory alone (bug 2682): every table was right within 5.9 s. |
+| The referee's `split-fabric` | **scaled down** | Passed. Sessions ended only where the workload allows it, and no cut-off node sent an UPDATE after 0.18 s. |
+| Its `maintenance-night` | **scaled down** | **The first run was void,** and I stopped it. A restart is due 0.2 s after its kill, the two hooks met on the busy cores, and that node never started again. [That has happened before](cost-of-the-fixes.md). |
+
+The referee had 16 nodes on four cores, 120 clients, 20 eBGP peers, and a twentieth of the table and of the rates. The machine for full sizes was in use.
+
+**Not run:** 80 mended cases of `memory`, 27 of `containment`, 14 each of `flow` and `export`, 10 of `upgrade`, 13 of three other subjects, and 42 open ones.
+Of the audit, `caveat`, `planted`, `attacks`, `floods`, `crowd-growth`, `crowd-tombstones`, `crowd-sessions`, `named-growth`, `named-tombstones`, `full-policy`, `full-drain`, `floods-routed`, `sixteen`, `idle`, `spread`. Nor the 84 `guard` rows, `make scale`, `make guest`, `make image` or the simulator, which others run.
+
+## What it found
+
+| bug | how it showed | 4833e38c | now |
+| --- | --- | --- | --- |
+| [2741](bugs/sessions/bug-2741-reset-just-after-a-move.md) | A Cease was lost if its slot moved before the reset, so the routes stayed. 2 runs of 7. | The same, once a script aimed at that moment | mended |
+| [2740](bugs/bfd/bug-2740-all-uplinks-bounce.md) | Live peers' BFD failed when all uplinks bounced. | The same | mended |
+| [2682](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | A node took 355, 324 and 335 MiB of 320 in the case of bug 1692, and 338 in `all-at-once`. | 302 and 318 in that case. **It has become worse.** | **open** |
+| [2742](bugs/export/bug-2742-cuts-of-a-costly-step.md) | Thousands of costly export terms got every node taken out. | The same | **open** |
+
+**Eight cases had lost their load.** They use a long policy to slow a stage, and [the index of terms](term-index.md) had made that free. Only one failed for it.
+That of bug 45 needs a first table of over 30 s, got one of 1 s, and passed. [They have their load back](changed-tests.md#in-the-check-of-03), which is how bug 2742 showed.
+Other gains in speed may have blunted other cases likewise. Only this one was searched for.
+
+## The 19 failures
+
+Up to 14 cases shared four cores. The *load* is the mean number of runnable threads for each core. A second run had one other case beside it at most, with the same limits and seeds.
+
+| row | first run (load) | second run (load) | reading |
+| --- | --- | --- | --- |
+| 309 `signed_reset_passes_a_cease` | routes stayed (5.1) | 1 of 6 failed (3 to 10) | bug 2741 |
+| 616 `bfd_promises faults`, routed | Ceases (6.6) | the same (8.1) | bug 2740 |
+| 1692 `paused_growers_pass_the_budget` | 355 MiB (3.6) | 324 MiB (4.9) | bug 2682 |
+| 1942 `long_preview_holds_up_urgent_commands` | "the preview is too quick" | passed once mended | stale |
+| 743 `hand_over_behind_hidden_backup` | late ACKs (4.6) | passed as it was (6.4) | My edit had made costly the terms that this row wants cheap. |
+| 23 `shard_overflow`, 444 `many_locations_take_nodes_out` | workers counted as stuck (5.3, 7.1) | passed (1.7, 1.5) | load |
+| 36 `two_routers`, `two_routers_ipv4` | UPDATEs 4.7 and 4.8 s late, of 3 (6.6, 10.5) | passed all eight seeds each (4.2, 3.6) | load |
+| 31 `FAULT=deaf sick_zone` | a change waited 4.8 s (12.2) | passed (0.5) | load |
+| 619 `bfd_promises graceful` | dead peers were not found in 1 s, and the script was starved (12.9) | passed (0.4) | load |
+| 729 `CHURN=1 timers_in_a_crowd` | hold timers expired (13.3) | timers 7.7 s late (6.3); a third passed, alone (2.8) | load |
+| 99 `many_closing_passes` | timed out (5.7) | passed (2.2) | load |
+| 212 `many_peers_make_a_change_stall` | its set-up did not settle, or lost a session (6.6) | passed (10.5) | probably load; not traced |
+| 229 `new_session_gets_old_settings` | new routes had not come after 5 s of quiet (6.0) | passed (1.7) | probably load; not traced |
+| 344 `slow_clients_are_encoded_alone` | a byte cost 3.5 times as much, of 3 (5.7) | 1.7 times, and 2.4 with 4833e38c (1.7) | load |
+| 420 `lost_reviews_starve_markers` | a session ended or a node was taken out (3.7) | passed (3.2) | probably load; **not traced,** as it keeps no log |
+| 495 `late_last_copy_ends_sessions` | a Cease after three paused nodes returned (6.5) | passed (2.1) | The log's words are those of [that bug's stated rest](bugs/health/bug-495-last-copy-replaces-its-table.md). It is beyond P1. |
+| 610 `restart_promises deferral rolling` | Restart State was set at a first start (5.9) | passed (6.1) | By the code, every generation begins as a restart, and the client came before that had ended. |
+
+## The promises
+
+[The list](../testing/promises.md#new-in-03) has 25 new rows. No check on real processes has these:
+
+- **N4:** what a slow client is sent is at most 6 s old.
+- **N8:** a cold start holds output back for at most 25 s. Unit tests have the bound.
+- **N16:** an originated route does not expire while a change awaits confirmation.
+- **N1 and N6, in part:** where clients and shards lie is checked only by the simulator and unit tests. What peers see of it is checked.
+
+## Wrong guesses
+
+- That most cases take under a core. Those of export, deciding, memory and flow take one to three. Beyond a load of 5, false failures cost as much time as the crowding gained.
+- That the memory of bug 2682 was a plain regression. A second run of 4833e38c came within 2 MiB of the limit too.
