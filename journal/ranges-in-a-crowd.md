@@ -104,6 +104,7 @@ That smaller rejoin also ran twice with most of the changes above and 16 copies 
 ## Costs, and what is left
 
 - **In a crowd, few changes overtake a backlog.** With 400 dual-stack sessions behind on a node, about 10 can be ahead of each table, so bugs 902 and 1300 return there. A second index in each view, for "and all single changes up to here", would cost no range.
+  [A list of positions](running-ahead.md) has since done that, except in families with route targets.
 - **Up to 4,000 changes a second from each peer are not slowed for clients that export cannot keep up with.** Their backlog is at most one table.
 - While a slot has a joiner its sessions are in no stream, and that is now true of more slots at once.
 - The rejoin's first phase, in which 60 eBGP peers send 4M paths to 2,400 clients, took 16 to 72 s. It was not traced.

@@ -13,6 +13,6 @@ Stale views count as the oldest backlog whatever their index, so the refresh sti
 
 Since the fix of [bug 1300](bug-1300-new-routes-wait-for-a-slow-table.md), a burst from up to 128 origins overtakes by its homes instead of by whole pages.
 
-**Left.** Announcements that are scattered more widely come no sooner than the refresh, and neither do the withdrawals in their pages. The reason is that of bug 1300. `a_scattered_burst_overtakes_a_slow_refresh` is expected to fail.
+**Scattered bursts** now [run ahead](../../running-ahead.md), with up to about 4,000 routes. In families with route targets, announcements from over 128 homes still come no sooner than the refresh.
 
-**Test.** `a_burst_does_not_wait_for_its_turn_in_a_slow_refresh`, and `burst_waits_for_a_slow_refresh.py`.
+**Test.** `a_scattered_burst_overtakes_a_slow_refresh`, `a_burst_does_not_wait_for_its_turn_in_a_slow_refresh`, and `burst_waits_for_a_slow_refresh.py`.

@@ -1,6 +1,6 @@
 # Bug 1300: a burst of new routes waits for its turn in a slow first table
 
-**Mended for bursts from up to 128 origins.** **Found** by a developer, beside [bug 1222](bug-1222-burst-waits-for-a-slow-refresh.md).
+**Mended, but for scattered bursts in families with route targets.** **Found** by a developer, beside [bug 1222](bug-1222-burst-waits-for-a-slow-refresh.md).
 
 **Seen.** 600 prefixes from 50 origins appeared in the 20th second of a first table that was read at 60 KB/s. The client lacked 360 of them 30 s later. With 50 prefixes it lacked none.
 
@@ -11,7 +11,6 @@ A home counts only if an eighth of its routes have changed, or the table itself 
 
 **Cost.** 3 KiB for each table, and one look at the rows of the pages that a burst has changed. A slow peer shares those steps with no other. That was not timed.
 
-**Left.** A burst that is scattered over more than 128 homes, or thinly over large ones, still waits. A peer has at most 512 ranges, so no choice of ranges can send over 256 scattered routes ahead.
-A view would need a second index, for "all that has changed since".
+**Scattered bursts, and crowds.** A peer has at most 512 ranges, so no choice of ranges can send over 256 scattered routes ahead. Those now [run ahead in a list](../../running-ahead.md), which has replaced the homes in all families but those with route targets.
 
-**Test.** `a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table`, and `new_routes_wait_for_a_slow_table.py`. `a_scattered_burst_overtakes_a_slow_first_table` is expected to fail.
+**Test.** `a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table`, and `new_routes_wait_for_a_slow_table.py`. For scattered bursts, `a_scattered_burst_overtakes_a_slow_first_table` and that case with `EACH=1 ORIGINS=600`.

@@ -6,7 +6,7 @@ from 50 origins, in 6 KB. Nothing else happens. 30 s later the client still lack
 
 Promise: G13 (guarantees: P3): a change waits for its turn in an initial table only in that table's first 15 s.
 
-EACH is the number from each origin. CONTROL=1 announces 50.
+EACH is the number from each of the ORIGINS. CONTROL=1 announces 50.
 """
 
 import os
@@ -17,7 +17,7 @@ from common import attribute, wait_for
 from families import V6, Router
 from speakers import both_versions, run_lab
 
-EACH, ORIGINS, ROUTES = 1 if os.environ.get("CONTROL") == "1" else int(os.environ.get("EACH", "12")), 50, 8000
+EACH, ORIGINS, ROUTES = 1 if os.environ.get("CONTROL") == "1" else int(os.environ.get("EACH", "12")), int(os.environ.get("ORIGINS", "50")), 8000
 MED = struct.pack("!I", 7)
 
 

@@ -3,6 +3,8 @@
 //! Peers that are behind hold different views, so each may get chunks of its own, and every copy of its
 //! session keeps those until it has read them. So a slow reader is offered what it reads in half a second,
 //! or its even share of the budget if that is more.
+//!
+//! No change can overtake an offer. So the share sets only the length of a step once a peer's own pace is known.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +17,13 @@ const READ_WITHIN: Duration = Duration::from_millis(500);
 const BUFFERED_BYTES: usize = 256 << 10;
 /// Shares are reckoned for at least so many sessions, or the first to connect would take all.
 const LEAST_SESSIONS: usize = 64;
+
+/// A peer whose window has held its output up for so long reads no faster than it is offered.
+const STEADY_AFTER: Duration = Duration::from_secs(2);
+/// A receiver opens its window in large jumps, so its pace is taken over about so long.
+const PACE_MEMORY: Duration = Duration::from_secs(4);
+/// A page of a full table makes about so much.
+const USUAL_STEP_BYTES: usize = 64 << 10;
 
 /// In one room an offer ends once it has this much: enough to keep TCP busy for a trip through the journal.
 const NEAR_BYTES: usize = 512 << 10;
@@ -58,6 +67,8 @@ pub(super) struct OfferSize {
     total_bytes: usize,
     /// The last offer, until the session asks again, which it does when TCP has sent nearly all of that.
     last: Option<(usize, Instant)>,
+    /// The bytes of its latest offers and the seconds that they took, while its window holds them up.
+    steady: Option<(f64, f64)>,
 }
 
 impl OfferSize {
@@ -68,12 +79,36 @@ impl OfferSize {
             bytes,
             total_bytes: 0,
             last: None,
+            steady: None,
         }
     }
 
     pub(super) fn note_offer(&mut self, bytes: usize, now: Instant) {
         self.total_bytes += bytes;
         self.last = Some((bytes, now));
+    }
+
+    /// A session asks for more, and its output has lately been `backed_up_for` so long.
+    pub(super) fn note_want(&mut self, backed_up_for: Duration, now: Instant) {
+        if backed_up_for < STEADY_AFTER {
+            self.steady = None;
+        } else if let Some((bytes, at)) = self.last {
+            let (old_bytes, old_s) = self.steady.unwrap_or_default();
+            let kept = (-(now - at).div_duration_f64(PACE_MEMORY)).exp();
+            let took_s = (now - at).as_secs_f64();
+            self.steady = Some((old_bytes * kept + bytes as f64, old_s * kept + took_s));
+        }
+    }
+
+    /// What a peer that sets its own pace reads in time. An offer ends once it has this much.
+    pub(super) fn steady_bytes(&self) -> Option<usize> {
+        let (bytes, seconds) = self.steady?;
+        let in_time = READ_WITHIN.as_secs_f64();
+        (seconds >= in_time).then(|| ((bytes * in_time / seconds) as usize).max(LEAST_BYTES / 2))
+    }
+
+    pub(super) fn wants_short_steps(&self) -> bool {
+        (self.steady_bytes()).is_some_and(|bytes| bytes < USUAL_STEP_BYTES)
     }
 
     /// The size for a session that asks now.
@@ -134,6 +169,21 @@ mod tests {
         assert_eq!(fast, [32, 32, 64, 128, 256, 512]);
         assert!(sizes(100.0, 1).take(5).eq([32, 50, 50, 50, 50]));
         assert!(sizes(100.0, 1024).take(5).eq([1024; 5]));
+    }
+
+    #[test]
+    fn a_steady_reader_has_its_pace_taken_across_the_jumps_of_its_window() {
+        let (mut size, mut now) = (OfferSize::new(true), Instant::now());
+        // Every second offer fits the window at once.
+        for took_ms in [1280, 0].repeat(10) {
+            size.note_offer(32_000, now);
+            now += Duration::from_millis(took_ms);
+            size.note_want(STEADY_AFTER, now);
+        }
+        assert!((24_000..26_000).contains(&size.steady_bytes().unwrap()));
+        assert!(size.wants_short_steps());
+        size.note_want(STEADY_AFTER / 2, now);
+        assert_eq!(size.steady_bytes(), None);
     }
 
     /// Bug 742.

@@ -3,6 +3,7 @@
 //! Every route has a position in its table. A peer holds *ranges* of positions, each as of one
 //! [`View`]. The table can say what any route was at an index that some range names, so the ranges
 //! stand for the peer's whole Adj-RIB-Out. A peer that keeps up has one range in each family.
+//! One that is behind may hold some scattered routes by a view of their own, [`Ahead`] of their ranges.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use super::filters::{FilterId, Filters};
-use super::source;
+use super::{picked::inside, source};
 use crate::{LocRib, Pin, PolicyVersion, Position, Span};
 
 /// Names the export rules of one update group at one moment, on any node.
@@ -77,29 +78,73 @@ impl View {
     }
 }
 
-/// Ranges that cover all positions, each by its start. Neighbours have different views.
+/// The routes that have overtaken a backlog (`running_ahead`). The views of their ranges do not apply to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Ranges(SmallVec<[(Position, View); 1]>);
+pub(super) struct Ahead {
+    pub(super) view: View,
+    /// In order, and not empty. None is urgent.
+    pub(super) positions: Arc<[Position]>,
+    /// No change up to here is left to join them. No answer rests on this.
+    pub(super) examined: LogIndex,
+}
+
+/// Ranges that cover all positions, each by its start. Neighbours have different views.
+///
+/// The routes that are [`Ahead`] count as one more range, except in the methods that take or give positions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Ranges(SmallVec<[(Position, View); 1]>, Option<Box<Ahead>>);
 
 impl Default for Ranges {
     fn default() -> Ranges {
-        Ranges(smallvec![(Span::ALL.start, View::default())])
+        Ranges(smallvec![(Span::ALL.start, View::default())], None)
     }
 }
 
 impl Ranges {
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.0.len() + usize::from(self.1.is_some())
+    }
+
+    #[inline]
+    pub(super) fn ahead(&self) -> Option<&Ahead> {
+        self.1.as_deref()
+    }
+
+    #[inline]
+    pub(super) fn positions_ahead(&self) -> &[Position] {
+        self.ahead().map_or(&[], |ahead| &ahead.positions)
+    }
+
+    pub(super) fn set_ahead(&mut self, ahead: Option<Ahead>) {
+        self.1 = (ahead.filter(|ahead| !ahead.positions.is_empty())).map(Box::new);
+    }
+
+    /// Gives the routes that are ahead back to those of their ranges that have come to the same view.
+    #[inline]
+    pub(super) fn absorb_ahead(&mut self) {
+        let Some(ahead) = self.ahead() else {
+            return;
+        };
+        let has_some = |span| !inside(&ahead.positions, span).is_empty();
+        if self.having(ahead.view, Span::ALL).any(has_some) {
+            let others = self.within(Span::ALL).filter(|range| range.1 != ahead.view);
+            let kept = Vec::from_iter(others.map(|(span, _)| inside(&ahead.positions, span)));
+            let positions = kept.concat().into();
+            self.set_ahead(Some(Ahead {
+                positions,
+                ..*ahead
+            }));
+        }
     }
 
     /// The view of all positions, if they have the same.
     #[inline]
     pub(super) fn only(&self) -> Option<View> {
-        (self.0.len() == 1).then(|| self.0[0].1)
+        (self.len() == 1).then(|| self.0[0].1)
     }
 
     pub(super) fn views(&self) -> impl Iterator<Item = View> {
-        self.0.iter().map(|&(_, view)| view)
+        (self.0.iter().map(|&(_, view)| view)).chain(self.ahead().map(|ahead| ahead.view))
     }
 
     pub(super) fn newest(&self) -> LogIndex {
@@ -145,6 +190,9 @@ impl Ranges {
     pub(super) fn update(&mut self, change: impl Fn(View) -> View) {
         self.0.iter_mut().for_each(|it| it.1 = change(it.1));
         self.0.dedup_by_key(|it| it.1);
+        if let Some(ahead) = &mut self.1 {
+            ahead.view = change(ahead.view);
+        }
     }
 
     fn find(&self, position: Position) -> usize {
@@ -234,6 +282,53 @@ impl TableAdjRibOut {
         }
     }
 
+    /// Gives the routes that are ahead a later view. Those that are `left` keep theirs, each as a range.
+    pub(super) fn advance_ahead(&mut self, to: View, left: &[Position]) {
+        let (newest, ahead) = (self.newest(), self.ranges.ahead().cloned());
+        let mut ahead = ahead.expect("some routes are ahead");
+        for &position in left {
+            (self.ranges).set(Span::new(position, position + 1), ahead.view);
+        }
+        if !left.is_empty() {
+            let sent =
+                (ahead.positions.iter()).filter(|position| left.binary_search(position).is_err());
+            ahead.positions = sent.copied().collect();
+        }
+        self.ranges.set_ahead(Some(Ahead { view: to, ..ahead }));
+        self.keep_newest(newest);
+    }
+
+    /// Adds routes that have been brought to the view of those that are ahead already.
+    pub(super) fn add_ahead(&mut self, mut sent: Vec<Position>, view: View, examined: LogIndex) {
+        let (newest, ahead) = (self.newest(), self.ranges.ahead());
+        assert!(ahead.is_none_or(|ahead| ahead.view == view));
+        let positions = match ahead {
+            None if sent.is_empty() => return,
+            Some(ahead) if sent.is_empty() => Arc::clone(&ahead.positions),
+            _ => {
+                sent.extend(self.ranges.positions_ahead());
+                // This sort merges the two ordered runs in linear time.
+                sent.sort();
+                sent.into()
+            }
+        };
+        self.ranges.set_ahead(Some(Ahead {
+            view,
+            positions,
+            examined,
+        }));
+        self.keep_newest(newest);
+    }
+
+    /// The moves up to the peer's former [`TableAdjRibOut::newest`] stay withdrawn, also if no view is as new.
+    fn keep_newest(&mut self, newest: LogIndex) {
+        self.moved_up_to = match self.ranges.newest() < newest {
+            true => newest,
+            false => LogIndex(0),
+        };
+    }
+
+    /// The routes that are ahead pin the whole table, as peers with the same view then have one pin.
     /// A range also pins the index from which it defers withdrawals, and the later ones at which other ranges wait for it.
     pub(super) fn pins(&self) -> impl Iterator<Item = Pin> {
         let mut targets = SmallVec::<[LogIndex; 2]>::new();
@@ -243,6 +338,7 @@ impl TableAdjRibOut {
             }
         }
         let (family, ranges) = (self.family, self.ranges.within(Span::ALL));
+        let ranges = ranges.chain(self.ranges.ahead().map(|ahead| (Span::ALL, ahead.view)));
         (ranges.filter(|(_, view)| !view.is_empty())).flat_map(move |(span, view)| {
             let mut indexes = targets.clone();
             indexes.retain(|target| *target > view.index);

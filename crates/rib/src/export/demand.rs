@@ -65,7 +65,7 @@ impl Demand {
     /// Notes that a peer needs a step whose routes last changed at `changed`.
     pub(super) fn is_high(&mut self, name: &Name, changed: LogIndex, peer: IpAddr) -> bool {
         let suits_many =
-            matches!(name.scope, Scope::Past(_)) || name.from == LogIndex(0) && name.holes == 0;
+            matches!(name.scope, Scope::Past(_)) || name.from == LogIndex(0) && !name.has_holes;
         if suits_many && self.has_crowd() {
             return true;
         }

@@ -196,7 +196,7 @@ impl Pull<'_> {
     ) -> Option<(Verdict, Span)> {
         let (source, kind) = (lane.source, (Scope::Until(until), Takers::Unfiltered));
         let whole = lane.step(past, kind, slice::from_ref(&range), source.changed());
-        if let Some((verdict, made, end)) = self.steps.cache.last_from(&whole.name)
+        if let Some((verdict, made, end)) = self.steps.cache.last_from(&whole.name, whole.picked)
             && let Some(span) = (end <= range.end).then(|| Span::new(range.start, end))
             && !source.has_moves(span, made.index)
         {

@@ -51,17 +51,23 @@ impl Pull<'_> {
         until: LogIndex,
     ) -> Option<Vec<Verdict>> {
         let mut parcels = Vec::new();
-        for (span, view) in lane.adj_rib_out.ranges.within(Span::ALL) {
+        let ranges = &lane.adj_rib_out.ranges;
+        let ahead = (ranges.ahead()).map(|ahead| ((Span::ALL, ahead.view), Some(&ahead.positions)));
+        let each = ranges.within(Span::ALL).map(|range| (range, None));
+        for ((span, view), only) in each.chain(ahead) {
             if view.is_empty() || !lane.source.has_moves(span, after) {
                 continue;
             }
             let (past, spans) = (self.past(lane, view), [span]);
-            let step = lane.step(
+            let mut step = lane.step(
                 &past,
                 (Scope::Moved(after, until), past.takers(false)),
                 &spans,
                 until,
             );
+            if let Some(positions) = only {
+                step = step.of_only(positions);
+            }
             let cached = self.steps.cached(&step);
             let parcel @ Verdict::Send(_) =
                 cached.or_else(|| self.steps.encode(&step, Work::Urgent))?

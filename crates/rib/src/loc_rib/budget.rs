@@ -54,7 +54,7 @@ impl LocRib {
         let own_tables = self.tables.opened().union(bgp::Families::UNICAST);
         each_table!(&mut self.tables, (F, family, table) => {
             let is_its = |other| family.map_or(!own_tables.contains(other), |it| it == other);
-            table.keep(pins.whole_from(), pins.of(is_its));
+            table.keep(pins.whole_from(), pins.of(is_its), crate::tables::format_of(family));
         });
         self.budget.is_due = true;
     }

@@ -1,7 +1,7 @@
 //! The views that a table must be able to tell, and those that it can.
 //!
 //! Each node decides this alone, from the sessions that it owns or copies. A range pins one value of each of its
-//! routes, so a peer pins one table at most, and a route that came and went between pins costs nothing.
+//! routes, so a peer's ranges pin one table at most, and a route that came and went between pins costs nothing.
 
 use bgp::Family;
 use ids::LogIndex;

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
+use bgp::Family;
 use ids::LogIndex;
 
 use super::table::Table;
@@ -14,25 +15,25 @@ use crate::{
         BURST_BUCKETS, CALM_CHANGES, LEAST_BURST_CHANGES, NEAR_CHANGES, RETURNED_SPANS,
         TRICKLE_CHANGES,
     },
-    position::{Bucket, Span},
+    position::{Bucket, Position, Span},
 };
 
 /// A burst's bucket is remembered if at least one in so many of its routes has changed.
 const ROWS_PER_CHANGE: usize = 8;
 
-/// By rising index.
-pub(crate) type Places = VecDeque<(LogIndex, Span)>;
-
 #[derive(Clone, Default)]
 pub(crate) struct Recent {
-    /// The latest changes before the table's `whole_from`, without those that came in bursts.
-    pub(crate) trickle: Places,
-    /// No change after this index is missing there.
+    /// The latest changes before the table's `whole_from`, by rising index. Those of floods are left out,
+    /// and in families with route targets those of bursts too.
+    pub(crate) trickle: VecDeque<(LogIndex, Position)>,
+    /// The index after which changes have last begun to come faster than a trickle, and how many have come since.
+    burst: Option<(LogIndex, usize)>,
+    /// No change after this index is missing there, or came in a burst.
     complete_from: LogIndex,
-    /// The buckets in which the latest bursts lay, the oldest first.
+    /// The buckets in which the latest bursts lay, the oldest first. Only families with route targets have any.
     pub(crate) bursts: ArrayVec<Burst, BURST_BUCKETS>,
-    /// The new positions of the latest routes that returned under another bucket.
-    pub(crate) returned: Places,
+    /// The new positions of the latest routes that returned under another bucket, by rising index.
+    pub(crate) returned: VecDeque<(LogIndex, Span)>,
     /// Those of this index were too many to overtake anything.
     crowded_at: LogIndex,
 }
@@ -53,6 +54,21 @@ impl Recent {
             complete_from,
             ..Recent::default()
         }
+    }
+
+    /// Whether so many changes after an index are a trickle, or belong to a burst that is still short.
+    /// One that goes on is a flood, whose beginning is then no more urgent than its end.
+    fn is_short_burst(&mut self, after: LogIndex, count: usize) -> bool {
+        if count <= TRICKLE_CHANGES {
+            self.burst = None;
+            return true;
+        }
+        let (since, all) = self.burst.get_or_insert((after, 0));
+        *all += count;
+        if *all > NEAR_CHANGES {
+            (self.trickle).truncate(self.trickle.partition_point(|change| change.0 <= *since));
+        }
+        *all <= NEAR_CHANGES
     }
 }
 
@@ -96,36 +112,56 @@ impl<F: TableFormat> Table<F> {
         Some(earlier + self.changes_since(after.max(self.whole_from()))?)
     }
 
+    /// The indexes and positions of the changes after one index and up to another, in order.
+    pub(crate) fn positions_changed(
+        &self,
+        after: LogIndex,
+        until: LogIndex,
+    ) -> Vec<(LogIndex, Position)> {
+        let mut all = Vec::new();
+        for page in self.pages(Span::ALL).filter(|page| page.changed > after) {
+            let entries = (page.since(after).iter()).take_while(|entry| entry.index <= until);
+            all.extend(
+                entries.map(|entry| (entry.index, page.rows[entry.row as usize].position())),
+            );
+        }
+        all.sort_unstable();
+        all
+    }
+
     /// Notes the changes up to an index, before the undo logs may forget them.
-    pub(super) fn note_trickle(&mut self, until: LogIndex) {
+    pub(super) fn note_trickle(&mut self, until: LogIndex, family: Family) {
         let after = self.whole_from();
         let counts = self.changes_since(after).zip(self.changes_since(until));
-        match counts.map_or(0, |(all, later)| all - later) {
-            0 => return,
-            count if count > TRICKLE_CHANGES => {
-                if count <= NEAR_CHANGES {
-                    self.note_burst((after, until), 1);
+        let count = counts.map_or(0, |(all, later)| all - later);
+        if count == 0 {
+            return;
+        }
+        let (is_listed, most) = match family.is_constrained() {
+            true => {
+                // Each place costs a peer a step, and so many take it several offers.
+                if (LEAST_BURST_CHANGES..=NEAR_CHANGES).contains(&count) {
+                    self.note_burst((after, until), 1 + usize::from(count <= TRICKLE_CHANGES));
                 }
-                return self.recent.complete_from = until;
+                (count <= TRICKLE_CHANGES, CALM_CHANGES)
             }
-            // Each place costs a peer a step, and so many take it several offers.
-            count if count >= LEAST_BURST_CHANGES => self.note_burst((after, until), 2),
-            _ => {}
+            false => (self.recent.is_short_burst(after, count), NEAR_CHANGES),
+        };
+        self.recent.burst.take_if(|_| until >= self.changed);
+        if count > TRICKLE_CHANGES {
+            self.recent.complete_from = until;
         }
-        let mut places = Vec::new();
-        for page in self.pages(Span::ALL).filter(|it| it.changed > after) {
-            let entries = page.since(after).iter().take_while(|it| it.index <= until);
-            let place = |row| Span::of_place(page.rows[row as usize].position());
-            places.extend(entries.map(|it| (it.index, place(it.row))));
+        if !is_listed {
+            return;
         }
-        places.sort_unstable();
+        let positions = self.positions_changed(after, until);
         let Recent {
             trickle,
             complete_from,
             ..
         } = &mut self.recent;
-        trickle.extend(places);
-        let dropped = trickle.drain(..trickle.len().saturating_sub(CALM_CHANGES));
+        trickle.extend(positions);
+        let dropped = trickle.drain(..trickle.len().saturating_sub(most));
         *complete_from = dropped.fold(*complete_from, |last, it| last.max(it.0));
     }
 

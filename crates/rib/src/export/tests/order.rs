@@ -366,18 +366,33 @@ fn a_burst_of_announcements_from_a_few_origins_overtakes_a_slow_table() {
     assert_eq!([false, true].map(|it| burst_overtakes(5, it)), [true; 2]);
 }
 
-/// A known issue: see journal/bugs/export/bug-1300-new-routes-wait-for-a-slow-table.md.
 #[test]
-#[should_panic = "bug 1300"]
-fn a_scattered_burst_overtakes_a_slow_first_table() {
-    assert!(burst_overtakes(20, false), "bug 1300");
+fn a_burst_of_vpn_routes_from_a_few_origins_overtakes_a_slow_first_table() {
+    let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1).with_vpn());
+    bench.decide(table(0..4000, 0).map(|(name, path)| (names::vpn(1, name), path)));
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, ONE_STEP));
+    bench.tidy(&[&peer]);
+    let pace = Pace {
+        oldest: bench.table.changed(),
+        ..ONE_STEP
+    };
+    let name = |n| names::vpn(1, prefix(n));
+    bench.decide((4000..4020).map(|n| (name(n), path(SOURCE, 5000 + n % 5, 1))));
+    bench.tidy(&[&peer]);
+    (0..5).for_each(|_| _ = bench.pull(&mut peer, pace));
+    assert!((4000..4020).all(|n| peer.med(name(n)) == Some(1)));
 }
 
-/// A known issue: see journal/bugs/export/bug-1222-burst-waits-for-a-slow-refresh.md.
+/// Bug 1300.
 #[test]
-#[should_panic = "bug 1222"]
+fn a_scattered_burst_overtakes_a_slow_first_table() {
+    assert!(burst_overtakes(20, false));
+}
+
+/// Bug 1222.
+#[test]
 fn a_scattered_burst_overtakes_a_slow_refresh() {
-    assert!(burst_overtakes(20, true), "bug 1222");
+    assert!(burst_overtakes(20, true));
 }
 
 /// Bug 1412. The small changes take most of the work that a step of the exporter has for such.

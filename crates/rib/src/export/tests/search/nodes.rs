@@ -26,6 +26,7 @@ impl Node {
             calm_changes: pick(&[0, 20, 1000]),
             step_changes: pick(&[1, 5, 100]),
             most_ranges: pick(&[3, 100]),
+            most_ahead: 100,
             crowd_views: 2,
         };
         let mut exporter = Exporter {
