@@ -156,20 +156,20 @@ impl Crowd {
     }
 }
 
-/// Bug 1780.
+/// Bug 1780. Each peer has a pin for what it has been sent, and one for the routes that run ahead.
 #[test]
 fn a_trickle_that_overtakes_a_thousand_first_tables_stays_within_the_nodes_ranges() {
     let mut crowd = Crowd::in_their_first_table();
     let most = (0..30).map(|_| crowd.round(8)).max().unwrap();
-    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+    assert_eq!(most, 2 * PEERS);
 }
 
-/// Bug 1781. Churn is too fast to overtake, but gives each offer another view.
+/// Bug 1781. Churn gives each offer another view.
 #[test]
 fn the_backlogs_of_a_thousand_peers_under_churn_stay_within_the_nodes_ranges() {
     let mut crowd = Crowd::in_their_first_table();
     let most = (0..80).map(|_| crowd.round(600)).max().unwrap();
-    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+    assert!((10 * PEERS..MOST_PINS).contains(&most), "{most} pins");
 }
 
 #[test]
