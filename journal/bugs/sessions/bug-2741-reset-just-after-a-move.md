@@ -9,3 +9,6 @@
 **The fix.** They are replayed at every move. That is at most 72 KiB for each slot, and duplicates at worst. To look for a NOTIFICATION in the last frame would miss a move just before the Cease.
 
 **The test.** `all_that_a_peer_has_sent_is_replayed_whether_or_not_its_reset_has_come`. A script that aims at that moment failed three runs of eight, and now none of eight.
+
+**It is mended only in part.** That script passed 26 runs in all, but `signed_reset_passes_a_cease.py` failed once in 21, for one peer of 20. That run shared its cores with other cases, and kept no log.
+By reading, a reset can still overtake the replay: the forwarder sends it straight to the new owner, while replayed frames go through a worker and a link between nodes. A new owner would have to hold resets until the replays have come.
