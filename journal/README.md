@@ -97,7 +97,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
 | How far may a flood run ahead of export, and why does a cold start wait? | [export-debt](export-debt.md) |
 | Why was a join slow while routes changed? | [joins-under-change](joins-under-change.md) |
-| What bounds the work for thousands of clients that are behind, and why was a joiner slow beside them? | [ranges-in-a-crowd](ranges-in-a-crowd.md) |
+| What bounds the work for thousands of clients that are behind, and why was a joiner slow beside them? | [ranges-in-a-crowd](ranges-in-a-crowd.md), [running-ahead](running-ahead.md) |
 | Where does the processor time of a flap or a burst go? | [flap-cost](flap-cost.md), [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
 
 ## Cluster

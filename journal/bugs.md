@@ -806,7 +806,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 1212 | [two closes passed for an outage](bugs/restart/bug-1212-two-closes-pass-for-an-outage.md) | mended |
 | 1220 | [one family's churn keeps another's burst behind a slow first table](bugs/export/bug-1220-churn-keeps-a-burst-behind.md) | mended |
 | 1221 | [a cache behind a dead one passed the loss guard](bugs/previews/bug-1221-cache-behind-a-dead-one.md) | mended |
-| 1222 | [a burst of changes waits for a slow client's whole refresh](bugs/export/bug-1222-burst-waits-for-a-slow-refresh.md) | **open** |
+| 1222 | [a burst of changes waits for a slow client's whole refresh](bugs/export/bug-1222-burst-waits-for-a-slow-refresh.md) | mended, but for VPN and EVPN |
 | 1223 | [going back to 0.2.0 missed the next hop of memberships](bugs/upgrade/bug-1223-going-back-misses-a-next-hop.md) | mended |
 | 1230 | [a group is sent another group's choice of a membership's path](bugs/export/bug-1230-core-is-sent-anothers-memberships.md) | mended |
 | 1231 | [a short outage ended kept routes](bugs/restart/bug-1231-short-outage-ends-kept-routes.md) | mended |
@@ -1085,8 +1085,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2593 | [late answers vouched for a time in which BFD packets were lost](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md) | mended |
 | 2620 | [clients wait seconds while a node returns behind a very narrow link](bugs/flow/bug-2620-long-pauses-beside-a-narrow-joiner.md) | **open** |
 | 2682 | [what no share counts takes a node past a small budget](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | **open** |
+| 2700 | [a VPN view that defers withdrawals can have two pasts](bugs/export/bug-2700-deferred-view-with-two-pasts.md) | **open** |
 | 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
-| 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended |
+| 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended in part |
 | 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | **open** |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).

@@ -72,7 +72,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: stratus
-          image: stratus:0.2.0
+          image: stratus:0.3.0
           command: [stratus-pod]
           env:
             - name: POD_NAME

@@ -103,6 +103,7 @@ TABLES = {
         Row("4,800 clients that all send routes", "many-talkers", "load", TIME, 40),
         Row("a node rejoins beside 1,800 slow clients", "rejoin-in-a-crowd", "restart", "settled_s", 20),
         Row("prompt clients meanwhile", "rejoin-in-a-crowd", "restart", P99, 500),
+        Row("a change reaches 1,500 clients that are a table behind", "crowd", "urgent", "behind_p99_ms", 2000),
     ],
     "services": [
         Row("1,200 PEs converge", "services", "connect", TIME, 12, 1.4),
