@@ -54,7 +54,7 @@ impl Slowness {
         }
     }
 
-    pub(super) fn note_catching_up(&mut self) {
+    pub(super) fn end_fault(&mut self) {
         self.at_fault_until = None;
     }
 
@@ -104,6 +104,6 @@ fn a_peer_that_drops_out_of_a_stream_is_at_fault_until_it_catches_up_or_has_long
     slowness.note_want(waited, false, at(10));
     slowness.note_want(Duration::ZERO, false, at(20));
     assert!(slowness.has_caused_backlog(at(29)) && !slowness.has_caused_backlog(at(30)));
-    slowness.note_catching_up();
+    slowness.end_fault();
     assert!(!slowness.has_caused_backlog(at(21)));
 }
