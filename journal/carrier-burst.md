@@ -24,14 +24,14 @@ The question for 32 cores was which stage holds changes for seconds while no thr
 - **A pass for many groups is spread** over the threads that other encoders leave, by position.
 - **Applying ends the turn** if other threads wait for it and export's steps are long.
 - **A step has either passes or slow readers' strides,** and begins no further stride after an ordinary step's bulk work. If passes are always due, the two take turns.
-- **A peer that drops out of a stream while its window is shut has caused its backlog,** until it catches up or has read promptly for 20 s. Neither passes nor pacing wait for it.
-- **While passes are costly, churn's trip may take 400 ms longer** at least.
+- **A peer that drops out of a stream while its window is shut has caused its backlog,** until it catches up or has read promptly for 20 s. Neither passes nor pacing wait for it, as long as its group has a stream.
+- **While passes are costly, churn's trip may take 400 ms longer** at least, unless it has waited a second for backlogs.
 - **In heavy churn, long barriers stretch patience as distance does,** by one for each 8 ms. Decisions of up to 1 KiB get the further fallbacks, as 50 locations take a quarter of that.
 
 ## Figures
 
-All have 6 nodes, 2,500 clients, 50 policies and 100,000 updates a second on 32 vCPUs, and each is one run. Bursts last 8 s, but for the first and the last. Times are in ms, and a trip is the mean for heavy churn.
-Runs after the third were timed but not judged.
+All have 6 nodes, 2,500 clients, 50 policies and 100,000 updates a second on 32 vCPUs, and each is one run. Bursts last 8 s, but for the first and those of the whole table, which last 15. Times are in ms, and a trip is the mean for heavy churn.
+Runs after the third were timed but not judged. With the whole table, slow clients took their first tables quickly.
 
 | prefixes | build | p50 | p99 | trip | a step with passes | cores stolen |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,20 @@ Runs after the third were timed but not judged.
 | | and spread, with three times the strides | 65 | 125 | 95 | 17 | 0.3 |
 | | spread, with three encoders and passes 39 ms apart | **61** | **109** | 85 | 15 | 0.3 |
 | 1,400,000 | and drop-outs at fault, with tokens that wait for backlogs again | 103 | 594 | 120-171 | 19-24 | 1-3 |
+| | and patience by the barriers' length | 132 | 474 | | | 2-8 |
+
+**With the whole table the burst still misses 150 ms.** `carrier` itself ran once, with LTO and before the last fix below. It kept every promise, with 6.9 billion advertisements checked and 3,168 MiB a node.
+
+| phase | p50 | p99 | cores stolen | before, on a calm machine |
+| --- | --- | --- | --- | --- |
+| `cold-start`, prompt clients | | 28.4 s | 2 | 21.9 s |
+| `burst` | 359 | 1,382 | 3-5 | 2,345 |
+| `death` | 2,775 | 10,953 | 2-5 | 5,235 |
+| `return` | 131 | 762 | 4 | 7,135 |
+| `slower-readers` | 90 | 372 | under 1 | |
+
+The two columns are of different machines, so a loss in the cold start or after a death is not ruled out. Nor is the gain of longer patience beyond noise: the longest delays are still over a second.
+That build passed `kestrel` (a burst of 37 ms, with a core stolen) and `services` (162 ms, with two; other builds had 87 to 222 ms there). Neither took turns with the old program.
 
 The switches were not crossed, so most changes have no figure of their own. With one encoder, lists took a step for 19 groups and about 1,100 rows from 20 ms to 16.
 A proposal returned in 23-29 ms before applying ended the turn, and in 15-19 after. With drop-outs at fault, no thread counted more than two stragglers.
@@ -55,6 +69,8 @@ the links to the standbys delay most passes, and under six cores idle. Such a no
 ## What failed
 
 - **Short strides alone made it worse:** the rows of 140,000 prefixes. Starved readers looked prompt, and so stopped the churn. The trip of light churn was 77 to 95 ms in the same runs.
+- **Excusing every drop-out from pacing** reopened [bug 1901](bugs/flow/bug-1901-heavy-churn-outruns-export.md) in part. All ten clients of its case dropped out, pacing waited for nobody, and the rest took 10 to 15 s in place of 0.6.
+  We first blamed the longer allowance. Now a peer is excused only while another keeps up with the same stream.
 - **One encoder for all groups** takes a twentieth less processor time, but its first tables took 4.6 to 6.7 s against 3.1.
 - We guessed that fallbacks were long chains. A row has only two to four levels on average.
 - We guessed that applying would have to run beside export. With turns of 15 ms it need not.
