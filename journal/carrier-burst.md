@@ -69,8 +69,8 @@ the links to the standbys delay most passes, and under six cores idle. Such a no
 ## What failed
 
 - **Short strides alone made it worse:** the rows of 140,000 prefixes. Starved readers looked prompt, and so stopped the churn. The trip of light churn was 77 to 95 ms in the same runs.
-- **Excusing every drop-out from pacing** reopened [bug 1901](bugs/flow/bug-1901-heavy-churn-outruns-export.md) in part. All ten clients of its case dropped out, pacing waited for nobody, and the rest took 10 to 15 s in place of 0.6.
-  We first blamed the longer allowance. Now a peer is excused only while another keeps up with the same stream.
+- **The case of [bug 1901](bugs/flow/bug-1901-heavy-churn-outruns-export.md) became worse:** after the last ACK, the rest took 10 to 22 s in place of 0.6, against P3's 30.
+  Neither excusing a drop-out only beside a live stream nor denying long trips their allowance mended that.
 - **One encoder for all groups** takes a twentieth less processor time, but its first tables took 4.6 to 6.7 s against 3.1.
 - We guessed that fallbacks were long chains. A row has only two to four levels on average.
 - We guessed that applying would have to run beside export. With turns of 15 ms it need not.
