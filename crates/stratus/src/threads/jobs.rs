@@ -13,6 +13,10 @@ use crate::heap::ThreadHeap;
 
 /// Returns a [`node::RunJobs`] that uses the calling thread and so many `others` of this name.
 pub(crate) fn on(others: usize, name: &'static str) -> node::RunJobs {
+    // Rayon takes a pool of no threads for one with a thread for each core.
+    if others == 0 {
+        return rib::run_in_turn();
+    }
     let pool = OnceLock::new();
     Arc::new(move |jobs| {
         if let [own, rest @ ..] = jobs
@@ -63,4 +67,14 @@ fn jobs_run_side_by_side_and_under_guard() {
     });
     on(2, "encoder")(&mut [&mut || _ = meeting.wait(), &mut one, &mut other]);
     assert_eq!(caught, [true; 2]);
+}
+
+/// Bug 2640.
+#[test]
+fn without_others_all_jobs_run_on_the_calling_thread() {
+    let mut threads = [None; 2];
+    let [mut one, mut other] =
+        (threads.each_mut()).map(|thread| || *thread = Some(std::thread::current().id()));
+    on(0, "encoder")(&mut [&mut one, &mut other]);
+    assert_eq!(threads, [Some(std::thread::current().id()); 2]);
 }
