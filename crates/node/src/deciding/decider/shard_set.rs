@@ -24,6 +24,12 @@ use crate::view::{self, View};
 /// An outdated shard is read again once decisions have caught up with the last, or after this long.
 const LONGEST_RENEWAL_WAIT: Duration = Duration::from_millis(100);
 
+/// On average so many nodes read an outdated shard at a time. All ask the same few upstreams' owners, and a
+/// shard's changes wait for as long as its read takes (journal/reimport.md).
+const RENEWING_NODES: u32 = 5;
+/// The pause that this asks of the others is no longer than this.
+const LONGEST_RENEWAL_PAUSE: Duration = Duration::from_millis(100);
+
 /// A background read is of about this many routes, or else of one shard.
 const BACKGROUND_ROUTES: usize = 4096;
 /// A pause as long as that read follows it, but no longer than this.
@@ -91,7 +97,8 @@ pub(crate) struct ShardSet {
     incomplete: BTreeSet<ShardId>,
     /// When the next outdated shard is read again, however busy the others are.
     next_renewal: Option<Instant>,
-    background: Background,
+    renewal: Series,
+    background: Series,
     /// Shards are alike, so a slot's last answer in a series of background reads tells the size of its next.
     answers: BTreeMap<SlotId, AnswerSize>,
 }
@@ -103,12 +110,38 @@ struct AnswerSize {
     fed_bytes: usize,
 }
 
+/// Reads that follow each other, with pauses between them.
 #[derive(Clone, Copy, Default)]
-enum Background {
+enum Series {
     #[default]
     Idle,
     ReadingSince(Instant),
     PausedUntil(Instant),
+}
+
+impl Series {
+    /// Begins the pause that `pause_after` makes of the last read's work, if that has not begun. Returns its end, unless it is over.
+    fn pause(
+        &mut self,
+        pause_after: impl FnOnce(Duration) -> Duration,
+        round_trip: Duration,
+        now: Instant,
+    ) -> Option<Instant> {
+        if let Series::ReadingSince(began) = *self {
+            let work = (now - began).saturating_sub(round_trip);
+            *self = Series::PausedUntil(now + pause_after(work));
+        }
+        match *self {
+            Series::PausedUntil(at) if now < at => Some(at),
+            _ => None,
+        }
+    }
+}
+
+/// How long one of so many `nodes` pauses after it has read an outdated shard, which took this `work`.
+fn renewal_pause(work: Duration, nodes: usize) -> Duration {
+    let others = (nodes as u32).saturating_sub(RENEWING_NODES);
+    (work * others / RENEWING_NODES).min(LONGEST_RENEWAL_PAUSE)
 }
 
 impl ShardSet {
@@ -310,7 +343,7 @@ impl ShardSet {
         true
     }
 
-    /// Begins to read an outdated shard again, unless another read is under way.
+    /// Begins to read an outdated shard again, unless another read is under way. Returns when to try again, if it only pauses.
     pub(super) fn renew_one(
         &mut self,
         shards: &mut Lanes,
@@ -318,18 +351,25 @@ impl ShardSet {
         view: &View,
         mesh: &mut Mesh,
         now: Instant,
-    ) {
-        if self.reading.is_empty()
-            && !(is_busy && self.next_renewal.is_some_and(|at| now < at))
-            && let Some(shard) = shards.most_outdated().or(self.incomplete.first().copied())
+    ) -> Option<Instant> {
+        self.reading.is_empty().then_some(())?;
+        let pause_after = |work| renewal_pause(work, view.map.in_service().count());
+        let pause_end = (self.renewal).pause(pause_after, mesh.longest_round_trip(), now);
+        let shard = (shards.most_outdated()).or(self.incomplete.first().copied())?;
+        if pause_end.is_some() && shards.is_deciding(shard) && !shards.has_halted(shard) {
+            return pause_end;
+        }
+        let must_wait = is_busy && self.next_renewal.is_some_and(|at| now < at)
             // What changes during a read waits for the shard's review, so reviews must not pile up.
-            && (!shards.has_unreviewed() || !shards.is_deciding(shard))
+            || shards.has_unreviewed() && shards.is_deciding(shard)
             // Until then it decides as before, unless it has halted.
-            && (!shards.awaits_costs() || shards.has_halted(shard))
-        {
+            || shards.awaits_costs() && !shards.has_halted(shard);
+        if !must_wait {
             self.next_renewal = Some(now + LONGEST_RENEWAL_WAIT);
+            self.renewal = Series::ReadingSince(now);
             (self.read(shard, view::all_slots(), shards, view, mesh)).proposals = in_flight;
         }
+        None
     }
 
     /// Asks the next slots of the background reads, as far as their answers fit the [window](copying).
@@ -390,10 +430,8 @@ impl ShardSet {
         now: Instant,
     ) -> Option<Instant> {
         self.reading.is_empty().then_some(())?;
-        if let Background::ReadingSince(began) = self.background {
-            let work = (now - began).saturating_sub(mesh.longest_round_trip());
-            self.background = Background::PausedUntil(now + work.min(LONGEST_PAUSE));
-        }
+        let pause_after = |work: Duration| work.min(LONGEST_PAUSE);
+        let pause_end = (self.background).pause(pause_after, mesh.longest_round_trip(), now);
         // A handover may wait for a joiner. The others come after the shards that it decides.
         let due = match self.joining.is_empty() && !shards.has_outdated() {
             true => &self.cold,
@@ -403,12 +441,10 @@ impl ShardSet {
             self.answers.clear();
             return None;
         }
-        if let Background::PausedUntil(at) = self.background
-            && now < at
-        {
-            return Some(at);
+        if pause_end.is_some() {
+            return pause_end;
         }
-        self.background = Background::ReadingSince(now);
+        self.background = Series::ReadingSince(now);
         let most = (BACKGROUND_ROUTES * rib::SHARDS / routes.max(1)).max(1);
         for shard in Vec::from_iter(due.iter().take(most).copied()) {
             self.cold.remove(&shard);
@@ -418,5 +454,23 @@ impl ShardSet {
                 .unasked = slots.collect();
         }
         Some(now)
+    }
+}
+
+#[test]
+fn only_a_large_cluster_pauses_between_outdated_shards_and_not_for_its_distance() {
+    let (began, ms) = (Instant::now(), Duration::from_millis);
+    for (nodes, read_ms, round_trip_ms, pause_ms) in [
+        (5, 20, 0, None),
+        (15, 20, 0, Some(40)),
+        (15, 60, 40, Some(40)),
+        (15, 900, 0, Some(100)),
+    ] {
+        let (mut series, end) = (Series::ReadingSince(began), began + ms(read_ms));
+        let mut pause_at =
+            |now| series.pause(|it| renewal_pause(it, nodes), ms(round_trip_ms), now);
+        let pause_end = pause_ms.map(|it| end + ms(it));
+        let seen = [end, end + ms(39), end + ms(100)].map(&mut pause_at);
+        assert_eq!(seen, [pause_end, pause_end, None]);
     }
 }
