@@ -36,8 +36,64 @@ A standby that put off parsing up to 32 MB did not shorten that machine's load. 
 
 So the large steps are [a patch](../experiments/larger-rounds.patch), without the larger streams.
 
+## Each stage's time, and a second attempt
+
+[Timers](../experiments/round-stages.patch) then showed where the workers' time goes. All figures here are single runs on 32 vCPUs with LTO, after 4 s of burst. **Nothing that was tried reaches a target on 16 nodes, and nothing was taken.**
+
+| seconds, without bystanders | applying | export | journals | sessions | deciding | reading | sending | busy | phase |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| withdraw: the mean worker | 0.40 | 0.70 | 0.10 | 0.59 | 0.21 | 0.31 | 1.14 | 3.5 | 4.3 |
+| the busiest | 0.39 | 1.06 | 0.12 | 0.70 | 0.16 | 0.25 | 1.30 | 4.0 | |
+| announce: the mean worker | 0.34 | 0.56 | 0.08 | 0.50 | 0.22 | 0.26 | 0.92 | 2.9 | 3.9 |
+| the busiest | 0.34 | 0.87 | 0.09 | 0.82 | 0.18 | 0.22 | 1.15 | 3.7 | |
+| load: the mean worker | 0.86 | 0.58 | 0.14 | 0.51 | 0.58 | 0.24 | 0.46 | 3.4 | 4.6 |
+| the busiest | 0.87 | 0.80 | 0.15 | 1.13 | 0.48 | 0.18 | 0.60 | 4.2 | |
+
+**The busiest worker is busy for over 90% of each phase.** So work binds, and neither credit nor the order of input and round does. Overlapping those two could save no more than its idle 0.2 to 0.4 s, and was not built.
+The mean worker's 2.9 s already exceed the announcement's target. That is the roofline of one thread at today's costs.
+
+| 16 nodes | bystanders | stolen, s | load | withdraw | announce | bystanders' p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| unchanged | no | 1 | 4.6 (70) | 4.3 (70) | 3.9 (59) | |
+| steps of 24 ms, a queue of 100 ms, three encoders, and four times the input ahead | no | 3 | 4.0 (49) | 4.0 (59) | 3.9 (54) | |
+| [bulk on the senders](../experiments/bulk-to-senders-in-order.patch) from two frames on* | no | 1 | 4.2 (52) | 4.2 (72) | 4.0 (62) | |
+| unchanged | yes | 14 | 4.8 (66) | 4.7 (81) | 4.7 (77) | 75, 85 |
+| unchanged, on a later commit | yes | 2 | 4.5 (60) | 4.4 (74) | 4.2 (70) | 81, 76 |
+| bulk on the senders from eight frames on* | yes | 3 | 4.4 (61) | 4.7 (85) | 4.6 (79) | 81, 102 |
+| 16 ms, 50 ms, that input, and freed pages kept | yes | 23 | 4.5 (63) | 4.8 (79) | 4.5 (70) | 198, 169 |
+| 32 ms and 150 ms | yes | 6 | 4.6 (54) | 4.6 (69) | 4.3 (65) | 283, 165 |
+| **5 nodes** | | | | | | |
+| unchanged | yes | 5 | 3.0 (30) | 3.4 (53) | 3.3 (50) | 74, 69 |
+| bulk on the senders* | yes | 1 | 2.7 (28) | 3.2 (54) | 3.3 (52) | 70, 66 |
+| 16 ms and 75 ms, and passes twice as far apart | yes | 55 | 3.1 (31) | 2.9 (42) | 3.0 (40) | 169, 161 |
+| 24 ms and 100 ms | no | 2 | 2.9 (29) | 2.9 (35) | 2.7 (32) | |
+
+\* The first load also gathered input without a flood's label, as it does for a crowd. Loads without any switch took 4.2 to 5.9 s, so no load's figure shows a gain.
+
+- **Senders take 0.3 to 0.5 s of sending off a worker, and the flap is no shorter.** The worker makes more turns, and its sessions take 0.1 to 0.2 s more.
+- **Three encoders did not shorten the busiest node's export:** it took 1.29 s against 1.06, with those larger steps.
+- **Large steps only while no small change has lately come** would meet the withdrawal's target on five nodes, whose scenario has none. But a real network has a few each second, and those would wait twice as long. It was not built.
+- **Passes twice as far apart** bring the burst on five nodes from 17 cores to 14, and its median from 10 ms to 14.
+
+Two runs had the switch for the senders set to no effect, as only signed frames reached it. The timers showed that.
+
+**Bug 2640** came to light too. A node with one thread asked for a pool of no encoders, and Rayon reads that as one for each core. The first batch with two large parts started them. Such a node now has no pool.
+
+## Build settings
+
+Four builds ran side by side on 32 vCPUs. Each then ran once, with bystanders. We keep thin LTO with the default units.
+
+| | build, s | stolen, s | load | join | withdraw | announce | burst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| thin LTO, with the lab | 222 | 14 | 4.8 (66) | 1.9 (34) | 4.7 (81) | 4.7 (77) | 29 ms (75) |
+| and `codegen-units = 1` | 558 | 6 | 5.1 (73) | 1.8 (31) | 4.7 (79) | 4.4 (72) | 29 ms (74) |
+| fat LTO with one unit | 783 | 39 | 5.5 (86) | 1.8 (32) | 5.5 (89) | 4.8 (78) | 32 ms (73) |
+
+**Profile-guided optimisation was not measured.** The instrumented program ran, with counters in a mapped file, but `llvm-profdata` found a profile truncated and merged none.
+A profile also fits only one compiler and one version of the crates, so a plain `cargo build` could hardly keep one.
+
 ## What is left
 
-- Input and the round do not overlap. With the 1.7 s of a join as the least that the round can take, an announcement needs 3.1 s.
+- A route must cost a worker less, above all on a node that serves eBGP peers with the full table. Sending and export are half of a flap.
 - The queue of a round lies in the log and at export, where small changes cannot pass it. While that holds, every gain from larger steps costs bystanders.
 - The first version was not counted beside these.

@@ -36,6 +36,20 @@ decision. These are single runs, on 32 cores with a load of 35 to 45.
 
 What is left is probably the workers' own load, since they read as fast as they can. We tried resting after each shard for
 as long as its read had taken. At a load near 100, two changes gave p99s of 236 and 191 ms with the rest, and 203 and 350 ms without. That
-showed too little, and the change took 6 s instead of 3 to 5, so there is no rest.
+showed too little, and the change took 6 s instead of 3 to 5, so four nodes have no rest.
 
 The price is that for those seconds some prefixes follow the old rules and some the new.
+
+## Sixteen nodes take turns
+
+In `kestrel-bystander`, other peers' changes had a p99 of 127 and 145 ms during a new import policy, and the target is 100. All 16 nodes read a shard at once, mostly from the same few upstreams' owners.
+A read then took 53 ms at the median, and a sixteenth of all changes fell into one. With a pause of twice its length after each, a read took 20 ms, so a node's 16 shards take about as long as before.
+
+So a node now pauses for as long as lets five nodes read at a time, and for 100 ms at most. Up to five nodes never pause, nor does a shard that decides nothing until it is read. A round trip does not count as work.
+
+| bystanders' p99 on 32 vCPUs, ms | no pause | pause |
+| --- | --- | --- |
+| `kestrel`'s load and join, and then the change; in turns | 102, 119, 125 | 73 (a fixed pause of twice the read), 87, 77 |
+| `kestrel-bystander --until reimport`, with 175 s stolen | | 95 |
+
+That last run had 100, 85, 82 and 77 ms in `withdraw`, `announce`, `reset` and `join`. The time until `config apply` returns was not measured.
