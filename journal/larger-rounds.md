@@ -70,7 +70,7 @@ The mean worker's 2.9 s already exceed the announcement's target. That is the ro
 
 \* The first load also gathered input without a flood's label, as it does for a crowd. Loads without any switch took 4.2 to 5.9 s, so no load's figure shows a gain.
 
-- **Senders take 0.3 to 0.5 s of sending off a worker, and the flap is no shorter.** The worker makes more turns, and its sessions take 0.1 to 0.2 s more.
+- **Senders take 0.2 to 0.4 s of sending off a worker, and the flap is no shorter.** The worker makes more turns, and its sessions take 0.1 to 0.2 s more.
 - **Three encoders did not shorten the busiest node's export:** it took 1.29 s against 1.06, with those larger steps.
 - **Large steps only while no small change has lately come** would meet the withdrawal's target on five nodes, whose scenario has none. But a real network has a few each second, and those would wait twice as long. It was not built.
 - **Passes twice as far apart** bring the burst on five nodes from 17 cores to 14, and its median from 10 ms to 14.
