@@ -48,6 +48,10 @@ The longest wait in a shard's queue at the death fell from 239-427 ms to 75-124.
 With the cheaper export of the same day, no trace, and 80,000 updates a second, the machine was full before the death. The p99 was 1,154 ms with neither of the two, 731 and 881 with spaced maps, and 565 with both.
 The host took 27, 22, 47 and 5 s of those. **So the pauses' own gain is not proven:** every pair favours them, but by no more than runs differ.
 
+**At full size `death` still misses its 500 ms.** `carrier --until death --seed 704` passed at f87c4855, without LTO and with 150 s stolen in 6 minutes.
+The p99 was 1,068 ms in the burst, **1,348 ms in `death`** and 965 ms around the fault. So the death added little, and the burst is what misses. All was settled 19 s after the kill, and `return` was not run.
+An earlier build without these changes had 1,382, 10,953 and 4,424 ms with that seed. Each is one run, and they differ in their builds and stolen time.
+
 ## The options that lost
 
 | option | why |
