@@ -1084,6 +1084,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2592 | [a connection lingered for 30 s after the peer's NOTIFICATION](bugs/sessions/bug-2592-notification-lingers.md) | mended |
 | 2593 | [late answers vouched for a time in which BFD packets were lost](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md) | mended |
 | 2620 | [clients wait seconds while a node returns behind a very narrow link](bugs/flow/bug-2620-long-pauses-beside-a-narrow-joiner.md) | **open** |
+| 2640 | [a node with one thread started an encoder for each core](larger-rounds.md#each-stages-time-and-a-second-attempt) | mended |
+| 2680, 2681 | [one late thread took a healthy node out](one-late-thread.md) | mended |
 | 2682 | [what no share counts takes a node past a small budget](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | **open** |
 | 2700 | [a VPN view that defers withdrawals can have two pasts](bugs/export/bug-2700-deferred-view-with-two-pasts.md) | **open** |
 | 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
