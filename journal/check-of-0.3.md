@@ -10,25 +10,27 @@ Somebody who wrote none of the code checked it against [the promises](../testing
 | --- | --- | --- |
 | The `mended` and `open` cases | 988 of 1,188, among them all 674 of the lighter subjects | Of 979 mended ones, 960 passed at once, and [19 failed](#the-19-failures). Eight open ones showed their bugs, and that of 730 did not, as before. |
 | Ten seeded searches, with fresh seeds and four or six routing threads | all | Passed. Hardly any listed row had enough threads for [lanes](lanes.md), so two of these are rows now. |
-| The audit | 40 of 55 parts | 39 passed. `all-at-once` failed for memory alone (bug 2682): every table was right within 5.9 s. |
+| The audit | 46 of 55 parts | 45 passed. `all-at-once` failed for memory alone (bug 2682): every table was right within 5.9 s. |
 | The referee's `split-fabric` | **scaled down** | Passed. Sessions ended only where the workload allows it, and no cut-off node sent an UPDATE after 0.18 s. |
-| Its `maintenance-night` | **scaled down** | **The first run was void,** and I stopped it. A restart is due 0.2 s after its kill, the two hooks met on the busy cores, and that node never started again. [That has happened before](cost-of-the-fixes.md). |
+| Its `maintenance-night` | **scaled down** | **The first run was void,** and I stopped it. Three restarts are due 0.2 s after their kills. Two such hooks met on the busy cores, and that node never started again, [as perhaps once before](cost-of-the-fixes.md). With those three restarts 1.5 s after their kills it passed: no session ended, and nothing was repeated. |
 
 The referee had 16 nodes on four cores, 120 clients, 20 eBGP peers, and a twentieth of the table and of the rates. The machine for full sizes was in use.
 
 **Not run:** 80 mended cases of `memory`, 27 of `containment`, 14 each of `flow` and `export`, 10 of `upgrade`, 13 of three other subjects, and 42 open ones.
-Of the audit, `caveat`, `planted`, `attacks`, `floods`, `crowd-growth`, `crowd-tombstones`, `crowd-sessions`, `named-growth`, `named-tombstones`, `full-policy`, `full-drain`, `floods-routed`, `sixteen`, `idle`, `spread`. Nor the 84 `guard` rows, `make scale`, `make guest`, `make image` or the simulator, which others run.
+Of the audit, `crowd-sessions`, `named-growth`, `named-tombstones`, `full-policy`, `full-drain`, `floods-routed`, `sixteen`, `idle`, `spread`. Nor the 84 `guard` rows, `make scale`, `make guest`, `make image` or the simulator, which others run.
 
 ## What it found
 
 | bug | how it showed | 4833e38c | now |
 | --- | --- | --- | --- |
-| [2741](bugs/sessions/bug-2741-reset-just-after-a-move.md) | A Cease was lost if its slot moved before the reset, so the routes stayed. 2 runs of 7. | The same, once a script aimed at that moment | mended |
+| [2741](bugs/sessions/bug-2741-reset-just-after-a-move.md) | A Cease was lost if its slot moved before the reset, so the routes stayed. 2 runs of 7. | The same, once a script aimed at that moment | **mended in part:** its author saw 1 run of 21 fail afterwards |
 | [2740](bugs/bfd/bug-2740-all-uplinks-bounce.md) | Live peers' BFD failed when all uplinks bounced. | The same | mended |
 | [2682](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | A node took 355, 324 and 335 MiB of 320 in the case of bug 1692, and 338 in `all-at-once`. | 302 and 318 in that case. **It has become worse.** | **open** |
 | [2742](bugs/export/bug-2742-cuts-of-a-costly-step.md) | Thousands of costly export terms got every node taken out. | The same | **open** |
 
-**Eight cases had lost their load.** They use a long policy to slow a stage, and [the index of terms](term-index.md) had made that free. Only one failed for it.
+I have not checked the two fixes.
+
+**Eight cases had lost their load.** They use a long policy to slow a stage, and [the index of terms](term-index.md) had made that free. Only one was seen to fail for it.
 That of bug 45 needs a first table of over 30 s, got one of 1 s, and passed. [They have their load back](changed-tests.md#in-the-check-of-03), which is how bug 2742 showed.
 Other gains in speed may have blunted other cases likewise. Only this one was searched for.
 
