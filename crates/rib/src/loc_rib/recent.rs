@@ -26,6 +26,8 @@ pub(crate) struct Recent {
     /// The latest changes before the table's `whole_from`, by rising index. Those of floods are left out,
     /// and in families with route targets those of bursts too.
     pub(crate) trickle: VecDeque<(LogIndex, Position)>,
+    /// Where the next of those are sorted, as that happens after nearly every pass.
+    room: Vec<(LogIndex, Position)>,
     /// The index after which changes have last begun to come faster than a trickle, and how many have come since.
     burst: Option<(LogIndex, usize)>,
     /// No change after this index is missing there, or came in a burst.
@@ -118,7 +120,15 @@ impl<F: TableFormat> Table<F> {
         after: LogIndex,
         until: LogIndex,
     ) -> Vec<(LogIndex, Position)> {
-        let mut all = Vec::new();
+        self.list_positions((after, until), Vec::new())
+    }
+
+    /// The same, in a list that is empty and may have room.
+    fn list_positions(
+        &self,
+        (after, until): (LogIndex, LogIndex),
+        mut all: Vec<(LogIndex, Position)>,
+    ) -> Vec<(LogIndex, Position)> {
         for page in self.pages(Span::ALL).filter(|page| page.changed > after) {
             let entries = (page.since(after).iter()).take_while(|entry| entry.index <= until);
             all.extend(
@@ -154,13 +164,15 @@ impl<F: TableFormat> Table<F> {
         if !is_listed {
             return;
         }
-        let positions = self.positions_changed(after, until);
+        let room = std::mem::take(&mut self.recent.room);
+        self.recent.room = self.list_positions((after, until), room);
         let Recent {
             trickle,
+            room,
             complete_from,
             ..
         } = &mut self.recent;
-        trickle.extend(positions);
+        trickle.extend(room.drain(..));
         let dropped = trickle.drain(..trickle.len().saturating_sub(most));
         *complete_from = dropped.fold(*complete_from, |last, it| last.max(it.0));
     }
