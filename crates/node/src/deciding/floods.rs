@@ -37,6 +37,8 @@ pub(super) struct Floods {
     /// Since the last tick this node has entered service, or its cluster has begun to speak.
     has_begun_to_serve: bool,
     measured_until: Option<Instant>,
+    /// When shards last postponed any route.
+    postponed_at: Option<Instant>,
     gate: Gate,
     /// This node's, as the others last heard it.
     told: Account,
@@ -51,6 +53,7 @@ impl Floods {
             first_load: FirstLoad::default(),
             has_begun_to_serve: true,
             measured_until: None,
+            postponed_at: None,
             gate: Gate::AllPeers,
             told: Account::default(),
             is_full: false,
@@ -186,7 +189,13 @@ impl Floods {
         if is_holding != was_holding {
             bus.tell_exporting(ToExporting::HoldBack(is_holding));
         }
-        let sends_tables = self.debt.has_first_tables() || self.first_load.is_under_way();
+        if has_round || postponed > 0 || is_holding {
+            self.postponed_at = Some(now);
+        }
+        // Heavy churn can pass for a first load. No round holds that back, so it must wait for backlogs (P3).
+        let has_flood = (self.postponed_at).is_some_and(|at| now < at + MEASURED_FOR);
+        let sends_tables =
+            self.debt.has_first_tables() || self.first_load.is_under_way() && has_flood;
         self.gate = if is_holding {
             Gate::Open
         } else if self.is_full && self.first_load.wants_sample(now) {
