@@ -31,7 +31,7 @@ The question for 32 cores was which stage holds changes for seconds while no thr
 ## Figures
 
 All have 6 nodes, 2,500 clients, 50 policies and 100,000 updates a second on 32 vCPUs, and each is one run. Bursts last 8 s, but for the first and those of the whole table, which last 15. Times are in ms, and a trip is the mean for heavy churn.
-Runs after the third were timed but not judged. With the whole table, slow clients took their first tables quickly.
+Runs after the third were timed but not judged. A burst that follows a small cold start still counts as its first load, so its tokens may have waited for no backlog. With the whole table, slow clients took their first tables quickly.
 
 | prefixes | build | p50 | p99 | trip | a step with passes | cores stolen |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Runs after the third were timed but not judged. With the whole table, slow clien
 | 1,400,000 | and drop-outs at fault, with tokens that wait for backlogs again | 103 | 594 | 120-171 | 19-24 | 1-3 |
 | | and patience by the barriers' length | 132 | 474 | | | 2-8 |
 
-**With the whole table the burst still misses 150 ms.** `carrier` itself ran once, with LTO and before the last fix below. It kept every promise, with 6.9 billion advertisements checked and 3,168 MiB a node.
+**With the whole table the burst still misses 150 ms.** `carrier` itself ran once, with LTO and before the guards and the rule for bug 1901 below. It kept every promise, with 6.9 billion advertisements checked and 3,168 MiB a node.
 
 | phase | p50 | p99 | cores stolen | before, on a calm machine |
 | --- | --- | --- | --- | --- |
@@ -56,6 +56,8 @@ Runs after the third were timed but not judged. With the whole table, slow clien
 | `death` | 2,775 | 10,953 | 2-5 | 5,235 |
 | `return` | 131 | 762 | 4 | 7,135 |
 | `slower-readers` | 90 | 372 | under 1 | |
+
+With the guards, without LTO and with 140,000 prefixes, the burst had 86 and 339 ms.
 
 The two columns are of different machines, so a loss in the cold start or after a death is not ruled out. Nor is the gain of longer patience beyond noise: the longest delays are still over a second.
 That build passed `kestrel` (a burst of 37 ms, with a core stolen) and `services` (162 ms, with two; other builds had 87 to 222 ms there). Neither took turns with the old program.
@@ -70,7 +72,10 @@ the links to the standbys delay most passes, and under six cores idle. Such a no
 
 - **Short strides alone made it worse:** the rows of 140,000 prefixes. Starved readers looked prompt, and so stopped the churn. The trip of light churn was 77 to 95 ms in the same runs.
 - **The case of [bug 1901](bugs/flow/bug-1901-heavy-churn-outruns-export.md) became worse:** after the last ACK, the rest took 10 to 22 s in place of 0.6, against P3's 30.
-  Neither excusing a drop-out only beside a live stream nor denying long trips their allowance mended that.
+  We blamed the longer allowance, and then the drop-outs. Both got a guard, and neither guard mended it.
+  A trace showed that this churn passes for a first load, in which tokens wait for no backlog until the debt is 15 s. Only long trips had held it back. Such tokens now wait, unless shards have lately postponed routes.
+  The rest then took 0.4 and 0.7 s, on an overloaded machine. That rule was not timed at full size.
+  Before that rule, twice the terms left clients 54 s late there, and a session ended with 2,500. In the first, input came at about the rate that any churn keeps, which was above export's.
 - **One encoder for all groups** takes a twentieth less processor time, but its first tables took 4.6 to 6.7 s against 3.1.
 - We guessed that fallbacks were long chains. A row has only two to four levels on average.
 - We guessed that applying would have to run beside export. With turns of 15 ms it need not.
