@@ -2,13 +2,12 @@
 
 use std::net::Ipv4Addr;
 
-use bgp::{AsPath, Attributes, Prefix};
+use bgp::{AsPath, Attributes, Families, Family, Key, OpaqueKey, Prefix};
 use cluster::Epoch;
 use config::{Config, Role};
 use rib::{AdjRibOut, BatchWriter, DecisionWriter, Path};
 
 use super::super::*;
-use super::ipv4;
 use crate::bus::{Input, Message};
 use crate::messages::{PinnedViews, Reading};
 
@@ -23,6 +22,7 @@ struct Crowd {
     bus: Bus,
     now: Instant,
     index: u64,
+    family: Family,
     /// None while the peer's want is out.
     peers: Vec<Option<AdjRibOut>>,
     held: Vec<AdjRibOut>,
@@ -30,10 +30,14 @@ struct Crowd {
 
 impl Crowd {
     fn in_their_first_table() -> Crowd {
+        Crowd::in_their_first_table_of(Family::Ipv4)
+    }
+
+    fn in_their_first_table_of(family: Family) -> Crowd {
         let config = Config::parse(
             "router = { asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }
             peer = [{ address = '198.19.0.0/16', group = 'clients' }]
-            group.clients = { role = 'client' }
+            group.clients = { role = 'client', families = ['ipv4', 'vpnv4'] }
             memory = { budget_mib = 768 }",
         );
         let bus = Bus::new(Threads::new(1));
@@ -42,6 +46,7 @@ impl Crowd {
             bus,
             now: Instant::now(),
             index: 0,
+            family,
             peers: vec![Some(AdjRibOut::default()); PEERS],
             held: vec![AdjRibOut::default(); PEERS],
         };
@@ -67,7 +72,15 @@ impl Crowd {
                 attrs: &attrs.to_bytes(),
             };
             let prefix = Prefix::from(IpAddr::from(Ipv4Addr::from_bits(20 << 24 | number)));
-            batch.announce(prefix, DecisionWriter::default().single(path));
+            let key = match self.family {
+                Family::Ipv4 => Key::from(prefix),
+                family => {
+                    let mut rd_and_prefix = vec![0; 8];
+                    prefix.write(&mut rd_and_prefix);
+                    OpaqueKey::new(family, &rd_and_prefix).unwrap().into()
+                }
+            };
+            batch.announce(key, DecisionWriter::default().single(path));
         }
         let mut table = self.stage.loc_rib.write();
         (table.apply(LogIndex(self.index), &batch.take(), |_| true)).unwrap();
@@ -144,7 +157,10 @@ impl Crowd {
             epoch: Epoch(1),
             session: SessionId(number as u64),
             peer: Ipv4Addr::from_bits(0xc613_0001 + number as u32).into(),
-            dialect: ipv4(),
+            dialect: bgp::Dialect {
+                families: Families::only(self.family),
+                ..Default::default()
+            },
             adj_rib_out,
             number: self.index,
             backed_up_for: Default::default(),
@@ -156,20 +172,34 @@ impl Crowd {
     }
 }
 
-/// Bug 1780. Each peer has a pin for what it has been sent, and one for the routes that run ahead.
+/// Bug 1780. Each VPN route that overtakes splits a range.
 #[test]
 fn a_trickle_that_overtakes_a_thousand_first_tables_stays_within_the_nodes_ranges() {
-    let mut crowd = Crowd::in_their_first_table();
+    let mut crowd = Crowd::in_their_first_table_of(Family::Vpnv4);
     let most = (0..30).map(|_| crowd.round(8)).max().unwrap();
-    assert_eq!(most, 2 * PEERS);
+    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
 }
 
-/// Bug 1781. Churn gives each offer another view.
+/// Bug 1781. Churn is too fast to overtake, but gives each offer another view.
 #[test]
 fn the_backlogs_of_a_thousand_peers_under_churn_stay_within_the_nodes_ranges() {
+    let mut crowd = Crowd::in_their_first_table_of(Family::Vpnv4);
+    let most = (0..80).map(|_| crowd.round(600)).max().unwrap();
+    assert!((20 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+}
+
+/// Each peer has a pin for what it has been sent, and one for the routes that are ahead.
+#[test]
+fn a_trickle_that_runs_ahead_of_a_thousand_first_tables_takes_one_pin_of_each() {
+    let mut crowd = Crowd::in_their_first_table();
+    assert_eq!((0..30).map(|_| crowd.round(8)).max(), Some(2 * PEERS));
+}
+
+#[test]
+fn churn_that_runs_ahead_of_a_thousand_backlogs_stays_within_the_nodes_ranges() {
     let mut crowd = Crowd::in_their_first_table();
     let most = (0..80).map(|_| crowd.round(600)).max().unwrap();
-    assert!((10 * PEERS..MOST_PINS).contains(&most), "{most} pins");
+    assert!((2 * PEERS..MOST_PINS).contains(&most), "{most} pins");
 }
 
 #[test]
