@@ -274,6 +274,18 @@ impl TableAdjRibOut {
         })
     }
 
+    /// Whether a table agrees with the one that last served it, and with itself, on the rows by which it holds moved routes.
+    /// A view that defers withdrawals reads each row at two indexes, so it would otherwise hold one route by two rows.
+    pub(super) fn has_its_past_in(&self, loc_rib: &LocRib) -> bool {
+        let (source, newest) = (source::of(loc_rib, self.family), self.newest());
+        let mut deferring =
+            (self.ranges.within(Span::ALL)).filter(|(_, view)| view.defers_withdrawals());
+        self.skips == self.skips_in(loc_rib)
+            && deferring.all(|(span, view)| {
+                source.has_one_past(span, [view.deferred_from, view.index], newest)
+            })
+    }
+
     /// Gives some spans the view that a step has brought them to.
     pub(super) fn advance(&mut self, spans: impl IntoIterator<Item = Span>, to: View) {
         (spans.into_iter()).for_each(|span| self.ranges.set(span, to));

@@ -41,4 +41,14 @@ impl Skips {
             all ^ edge(it.span.start) ^ edge(it.span.end)
         })
     }
+
+    /// Whether two views have come through the same skips, of those that a peer has yet to hear of.
+    pub(super) fn are_alike(&self, span: Span, views: [LogIndex; 2], newest: LogIndex) -> bool {
+        let all = views.into_iter().flat_map(|view| self.of(span, view));
+        // The edges between the parts of one recall cancel, and then those of two views that agree.
+        let edges = (all.filter(|skip| skip.after >= newest)).flat_map(|skip| {
+            [skip.span.start, skip.span.end].map(|at| hash(&(skip.after, skip.until, at)))
+        });
+        edges.fold(0, |all, edge| all ^ edge) == 0
+    }
 }
