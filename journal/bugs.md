@@ -1087,7 +1087,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2640 | [a node with one thread started an encoder for each core](larger-rounds.md#each-stages-time-and-a-second-attempt) | mended |
 | 2680, 2681 | [one late thread took a healthy node out](one-late-thread.md) | mended |
 | 2682 | [what no share counts takes a node past a small budget](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | **open** |
-| 2700 | [a VPN view that defers withdrawals can have two pasts](bugs/export/bug-2700-deferred-view-with-two-pasts.md) | **open** |
+| 2700 | [a VPN view that defers withdrawals can have two pasts](bugs/export/bug-2700-deferred-view-with-two-pasts.md) | mended |
 | 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
 | 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended in part |
 | 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | **open** |
