@@ -5,8 +5,9 @@
 //! 200 ms. So each node that saw a segment sends it to the slot's new owner, which reads those first.
 //! To TCP that is a duplicate at worst. The last segment is enough: if earlier ones are missing, our
 //! SACK of it tells the peer so. A reset is kept too, and a FIN, as a closed socket that signs its segments
-//! answers ours only once. A peer that resets sends nothing again, and may do so just after the move. So earlier segments
-//! are replayed as well: they may end in a Cease, without which the reset would pass for a graceful restart.
+//! answers ours only once. A peer that has reset sends nothing again, so its earlier segments are then
+//! replayed as well: they may end in a Cease, without which the reset would pass for a graceful restart.
+//! So are those of any peer that may restart gracefully, as its reset can come just after the move.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -135,12 +136,22 @@ impl ReplayBuffer {
         slot.last[kind] = kept;
     }
 
-    pub(crate) fn take(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
+    pub(crate) fn take(
+        &mut self,
+        slot: SlotId,
+        config: Option<&config::Config>,
+        now: Instant,
+    ) -> Vec<Bytes> {
         let Slot {
             last: [data, resets],
-            earlier,
+            mut earlier,
             ..
         } = std::mem::take(&mut self.0[usize::from(slot.0)]);
+        earlier.retain(|kept| {
+            let peer = config.and_then(|config| config.peer(kept.peer));
+            peer.is_some_and(|peer| peer.group.graceful_restart.is_some())
+                || resets.iter().any(|reset| reset.peer == kept.peer)
+        });
         let kept = earlier.into_iter().chain(data).chain(resets);
         let recent = kept.filter(|it| it.is_recent(now));
         recent.map(|it| it.frame).collect()
@@ -171,11 +182,6 @@ mod tests {
         (SLOT, Ipv4Addr::from_bits(number.into()).into())
     }
 
-    /// The first byte of each frame that no other peer's can displace.
-    fn last_frames(ReplayBuffer(slots): &ReplayBuffer) -> Vec<u8> {
-        slots[0].last[0].iter().map(|it| it.frame[0]).collect()
-    }
-
     #[test]
     fn a_peers_last_short_frames_are_kept_each_once_in_whatever_order_they_come() {
         let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
@@ -186,9 +192,8 @@ mod tests {
         }
         replay_buffer.note(peer(2), 9, false, &[9; LONGEST_FRAME_BYTES + 1], now);
         let slot = SLOT;
-        assert_eq!(last_frames(&replay_buffer), [0, 6, 5, 4]);
-        replay_buffer.take(slot, now);
-        assert!(replay_buffer.take(slot, now).is_empty());
+        assert_eq!(replay_buffer.take(slot, None, now).concat(), [0, 6, 5, 4]);
+        assert!(replay_buffer.take(slot, None, now).is_empty());
     }
 
     /// Bug 677.
@@ -197,7 +202,8 @@ mod tests {
         let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
         replay_buffer.note(peer(1), 0, false, &[0], now);
         (1..9).for_each(|byte| replay_buffer.note(peer(2), byte.into(), false, &[byte; 6000], now));
-        assert_eq!(last_frames(&replay_buffer), [0, 8]);
+        let kept = replay_buffer.take(SLOT, None, now);
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| it[0])), [0, 8]);
     }
 
     /// A closed socket answers our data with a reset at our ACK, which is where its Cease begins.
@@ -207,25 +213,34 @@ mod tests {
         for (is_reset, byte) in [(true, 1), (false, 2), (true, 3)] {
             replay_buffer.note(peer(1), 7, is_reset, &[byte], now);
         }
-        assert_eq!(replay_buffer.take(SLOT, now).concat(), [2, 3]);
+        assert_eq!(replay_buffer.take(SLOT, None, now).concat(), [2, 3]);
     }
 
-    /// Bugs 309 and 2741.
+    /// Bug 309.
     #[test]
-    fn all_that_a_peer_has_sent_is_replayed_whether_or_not_its_reset_has_come() {
-        for has_reset in [true, false] {
+    fn all_that_a_peer_has_sent_before_its_reset_is_replayed() {
+        let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
+        for byte in 0..=20 {
+            replay_buffer.note(peer(1), byte.into(), byte == 20, &[byte; 1500], now);
+        }
+        let kept = replay_buffer.take(SLOT, None, now);
+        assert!(kept.iter().map(|it| it[0]).eq(0..=20));
+    }
+
+    /// Bug 2741.
+    #[test]
+    fn so_it_is_before_any_reset_if_the_peer_may_restart_gracefully() {
+        for (is_graceful, first) in [(true, 0), (false, 17)] {
+            let text = crate::sessions::session::tests::CONFIG
+                .replace("role", &format!("graceful_restart = {is_graceful}, role"));
+            let config = config::Config::parse(&text).unwrap();
             let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
-            for byte in 0..=20 {
-                replay_buffer.note(
-                    peer(1),
-                    byte.into(),
-                    has_reset && byte == 20,
-                    &[byte; 1500],
-                    now,
-                );
+            let peer = (SLOT, Ipv4Addr::new(10, 0, 0, 1).into());
+            for byte in 0..20 {
+                replay_buffer.note(peer, byte.into(), false, &[byte; 1500], now);
             }
-            let kept = replay_buffer.take(SLOT, now);
-            assert!(kept.iter().map(|it| it[0]).eq(0..=20));
+            let kept = replay_buffer.take(SLOT, Some(&config), now);
+            assert!(kept.iter().map(|frame| frame[0]).eq(first..20));
         }
     }
 
@@ -249,16 +264,16 @@ mod tests {
     #[test]
     fn a_slot_keeps_few_frames_and_not_for_long() {
         let (mut replay_buffer, now) = (ReplayBuffer::new(), Instant::now());
-        (1..=90).for_each(|number| replay_buffer.note(peer(number), 0, false, &[number], now));
+        (1..=20).for_each(|number| replay_buffer.note(peer(number), 0, false, &[number], now));
         let slot = SLOT;
         assert_eq!(
-            replay_buffer.take(slot, now).concat(),
-            Vec::from_iter(15..=90)
+            replay_buffer.take(slot, None, now).concat(),
+            Vec::from_iter(9..=20)
         );
         replay_buffer.note(peer(1), 0, false, &[1], now);
         assert!(
             replay_buffer
-                .take(slot, now + cluster::LONGEST_ELECTION)
+                .take(slot, None, now + cluster::LONGEST_ELECTION)
                 .is_empty()
         );
     }

@@ -6,9 +6,13 @@
 
 **The cause.** [Bug 309's fix](../restart/bug-309-cease-in-a-takeover.md) replayed the earlier segments only for a peer whose reset had been seen. If the slot moved between the Cease and the reset, the Cease lay behind a hole.
 
-**The fix.** They are replayed at every move. That is at most 72 KiB for each slot, and duplicates at worst. To look for a NOTIFICATION in the last frame would miss a move just before the Cease.
+**The fix.** They are replayed at every move, for peers whose group has graceful restart. That is at most 72 KiB for each slot, and duplicates at worst. To look for a NOTIFICATION in the last frame would miss a move just before the Cease.
 
-**The test.** `all_that_a_peer_has_sent_is_replayed_whether_or_not_its_reset_has_come`. A script that aims at that moment failed three runs of eight, and now none of eight.
+**The test.** `so_it_is_before_any_reset_if_the_peer_may_restart_gracefully`. A script that aims at that moment failed three runs of eight, and now none of eight.
+
+**The first form replayed them for every peer,** and broke I2 in the simulator's seed 2103. All three copies of a session were lost there, and the slot's new owner answered its replayed segments with resets, and one with a new connection and an OPEN.
+By reading, that segment passed for the answer to a SYN cookie. Its tag is that of the old connection, which leaves a chance of one in 2^19 for each segment of a lost session. That chance remains, and costs only a session that was lost already.
+One run of `kestrel-kill` with that form also had a p99 of 264 ms around the death, which is a retransmission timeout. Whether the replay caused that is not known.
 
 **It is mended only in part.** That script passed 26 runs in all, but `signed_reset_passes_a_cease.py` failed once in 21, for one peer of 20. That run shared its cores with other cases, and kept no log.
 By reading, a reset can still overtake the replay: the forwarder sends it straight to the new owner, while replayed frames go through a worker and a link between nodes. A new owner would have to hold resets until the replays have come.

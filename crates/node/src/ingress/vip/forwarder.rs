@@ -178,8 +178,9 @@ impl Forwarder {
         let epochs = old.epochs.iter().zip(&self.forwarding_table.epochs);
         let slots = view::all_slots().zip(epochs);
         let moved = slots.filter(|(_, (old, new))| old != new);
+        let config = (self.forwarding_table.config.as_ref()).map(|shared| &*shared.0);
         moved
-            .flat_map(|(slot, _)| self.replay_buffer.take(slot, now))
+            .flat_map(|(slot, _)| self.replay_buffer.take(slot, config, now))
             .collect()
     }
 
