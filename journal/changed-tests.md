@@ -556,8 +556,16 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 
 | test | change | second reader |
 | --- | --- | --- |
-| The simulator's restarting peers | A TCP-AO peer that restarts silently, and is passive or stays away for its hold time, no longer expects its routes to be kept (seeds 41000000211 and 41000000363). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | |
-| `distance_allows_more_fallbacks_but_only_small_ones` | Its large decision has 255 hops, not 200, as [the bound](carrier-burst.md) is now 1 KiB in place of 512 bytes. | |
+| The simulator's restarting peers | A TCP-AO peer that restarts silently, and is passive or stays away for its hold time, no longer expects its routes to be kept (seeds 41000000211 and 41000000363). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | Sound: RFC 4724 keeps no routes past a hold timer's NOTIFICATION, and the seeds draw as before. **A little looser than it need be:** it also excuses peers with the N bit or LLGR, whose routes do stay. |
+| `distance_allows_more_fallbacks_but_only_small_ones` | Its large decision has 255 hops, not 200, as [the bound](carrier-burst.md) is now 1 KiB in place of 512 bytes. | As strict: 255 hops are just over the new bound. The bound itself is the product's, and has doubled. |
+| Case 272, `reader_and_change_pass_the_budget` | It fills route memory to its 17% in steps of 1,500 routes, not 12,000. The large step ended at 19%, where the change is rightly refused. | No limit or check changes. **Slightly lighter,** by up to 2% of route memory, which the case never asked for. |
+| The replay buffer's tests | Earlier segments are now always replayed (bug 2741). Two tests read the last frames from the buffer's field, and a slot gives 76 frames back, not 12. | As strict on what no peer can displace, and on the bound, which is still exact. Bug 309's test is stricter. |
+| The filter's forged ARP answer | It names a wrong MAC in the message, and not only in the frame (bug 1884). | As strict for the new rule. **The old frame is now let in,** by design. So where a switch checks frames' sources but not ARP's, a pin no longer keeps a forger's flood out of the gateway's queue. |
+| `no_progress_is_reported_while_the_forwarder_stands_still` | A thread that has run between two reports is not stuck (bug 2681). | Stricter: both assertions stay, and two are new. |
+| `a_trickle_that_overtakes_a_thousand_first_tables…` and `the_backlogs_of_a_thousand_peers_under_churn…` | Changes [run ahead](running-ahead.md) of unicast backlogs, so they expect exactly 2 pins for each peer, and at least 10, where both had at least 20. | **Weaker,** unless they use VPN routes: with unicast ones the first no longer comes near the node's bound on ranges. |
+| The two tests of a scattered burst in `export/tests/order.rs`, and the export search | They no longer expect bugs 1222 and 1300, and the search has another kind of run. | Stricter. The older kinds draw the same numbers, but now also have lists and short steps. |
+| `paused_growers_pass_the_budget` | Its row went from `1692 mended` to `2682 open`. | **Looser:** the script is the same, but its failure no longer fails a run. |
+| `routed_steering_needs_a_router…`, `trial_ends_at_once_beside_a_drain` and the rig's count of ingress failovers | They follow the new words on screen. | As strict. No other case looks for an old word in a log or an error. |
 
 ## In the check of 0.3
 
@@ -565,6 +573,6 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 
 | test | change | second reader |
 | --- | --- | --- |
-| `long_preview_holds_up_urgent_commands`, `slow_preview_passes_the_loss_guard`, `marker_overtakes_barrier`, `ended_path_after_a_read`, `put_off_reset_is_lost` and `history` | Their long policies' conditions stand under `not.not`. [The index of terms](term-index.md) had made that load free, so they could pass without reaching what they test. No count, limit or assertion changes. | None |
-| `hand_over_behind_hidden_backup` | The same for bug 210's row, which has `COSTLY=1` and 500 such terms in place of 2,500 free ones. Bug 743's row is unchanged: it tests that plain terms are cheap. | None |
-| `silent_first_table` | The same, with 600 terms in place of 20,000 free ones. Its table had come to take under the 30 s that bug 45 needs. With thousands it shows [bug 2742](bugs/export/bug-2742-cuts-of-a-costly-step.md), which has a row of its own. | None |
+| `long_preview_holds_up_urgent_commands`, `slow_preview_passes_the_loss_guard`, `marker_overtakes_barrier`, `ended_path_after_a_read`, `put_off_reset_is_lost` and `history` | Their long policies' conditions stand under `not.not`. [The index of terms](term-index.md) had made that load free, so they could pass without reaching what they test. No count, limit or assertion changes. | Stricter: the same verdicts, at their first cost. Read, not run. None of them would notice if the index learned to look under `not`. |
+| `hand_over_behind_hidden_backup` | The same for bug 210's row, which has `COSTLY=1` and 500 such terms in place of 2,500 free ones. Bug 743's row is unchanged: it tests that plain terms are cheap. | Stricter than it had become. Nobody has shown that 500 terms still bring out bug 210, which 2,500 once did. |
+| `silent_first_table` | The same, with 600 terms in place of 20,000 free ones. Its table had come to take under the 30 s that bug 45 needs. With thousands it shows [bug 2742](bugs/export/bug-2742-cuts-of-a-costly-step.md), which has a row of its own. | Stricter than it had become, and the larger load is still run. It does not check that its table took 30 s, so a faster machine can pass it idly. |
