@@ -562,7 +562,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | The replay buffer's tests | Earlier segments are now always replayed (bug 2741). Two tests read the last frames from the buffer's field, and a slot gives 76 frames back, not 12. | As strict on what no peer can displace, and on the bound, which is still exact. Bug 309's test is stricter. |
 | The filter's forged ARP answer | It names a wrong MAC in the message, and not only in the frame (bug 1884). | As strict for the new rule. **The old frame is now let in,** by design. So where a switch checks frames' sources but not ARP's, a pin no longer keeps a forger's flood out of the gateway's queue. |
 | `no_progress_is_reported_while_the_forwarder_stands_still` | A thread that has run between two reports is not stuck (bug 2681). | Stricter: both assertions stay, and two are new. |
-| `a_trickle_that_overtakes_a_thousand_first_tables…` and `the_backlogs_of_a_thousand_peers_under_churn…` | Changes [run ahead](running-ahead.md) of unicast backlogs, so they expect exactly 2 pins for each peer, and at least 10, where both had at least 20. | **Weaker,** unless they use VPN routes: with unicast ones the first no longer comes near the node's bound on ranges. |
+| `a_trickle_that_overtakes_a_thousand_first_tables…` and `the_backlogs_of_a_thousand_peers_under_churn…` | They use VPN routes, as unicast changes now [run ahead](running-ahead.md) and split no range. Two new tests count unicast pins. | As strict: the bounds are those of before. |
 | The two tests of a scattered burst in `export/tests/order.rs`, and the export search | They no longer expect bugs 1222 and 1300, and the search has another kind of run. | Stricter. The older kinds draw the same numbers, but now also have lists and short steps. |
 | `paused_growers_pass_the_budget` | Its row went from `1692 mended` to `2682 open`. | **Looser:** the script is the same, but its failure no longer fails a run. |
 | `routed_steering_needs_a_router…`, `trial_ends_at_once_beside_a_drain` and the rig's count of ingress failovers | They follow the new words on screen. | As strict. No other case looks for an old word in a log or an error. |
