@@ -16,7 +16,7 @@ The first build (62dc72a3) lacked [running ahead](running-ahead.md), and the sec
 | The failure detector | The new `lost_heartbeats_keep_promises.py`: only UDP is lost, each way, for good or for 0.7 s at a time | 12 faults on the first, with 3 and 5 nodes | A node was taken out each time. The longest pause was 0.29 s, and 0.32 with 4833e38c. |
 | BFD and sessions | Five rows of `bfd_promises.py`, and the new `real_routers_reconnect_with_bfd.py` with BIRD and FRR | 26 rounds on the second | No router lost a further session. |
 
-The heartbeats' case at first failed on both programs for the log's error "UDP is blocked", which is the right diagnosis. It now looks only for panics, and drops only the nodes' own port. **It was not run again in that form.**
+The heartbeats' case at first failed on both programs for the log's error "UDP is blocked", which is the right diagnosis. It now looks only for panics, and drops only the nodes' own port. In that form it passes on 49e7b8d3, which has both later fixes.
 The VPN Adj-RIB-In's two maps and the filter's summary were read, and not attacked by themselves.
 
 ## Copies, drains and floods under churn
