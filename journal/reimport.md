@@ -53,3 +53,4 @@ So a node now pauses for as long as lets five nodes read at a time, and for 100 
 | `kestrel-bystander --until reimport`, with 175 s stolen | | 95 |
 
 That last run had 100, 85, 82 and 77 ms in `withdraw`, `announce`, `reset` and `join`. The time until `config apply` returns was not measured.
+On eight nodes that shared four busy cores, with 240,000 paths, four changes later took 3.3 to 4.4 s with the pause and 3.2 to 5.7 s without. Two with a death in their midst took 5.1 and 4.4 s, and every route was right.
