@@ -8,6 +8,9 @@
 //!
 //! Each thread has pages of its own, which only it can give back, and a block that another thread has
 //! freed keeps its page until then. Near the memory budget, the workers are asked to do that too.
+//!
+//! The allocator's page for blocks of middling size is 512 KiB, and one block in use keeps all of it resident.
+//! Near the budget, each such block therefore gives its own part back as it is freed.
 
 use std::{
     fs::File,
@@ -20,6 +23,8 @@ use std::{
 
 use mimalloc::sys::mi_option_purge_delay;
 use node::observe::Stats;
+
+use crate::sys::Heap;
 
 /// How often the size is read while it changes, and while it does not.
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,6 +39,10 @@ const THRIFT: Duration = Duration::from_secs(1);
 /// That saves a few MiB however big the process is, and its price in page faults grows with the
 /// work. So only a process below this size does it, and one near its budget.
 const SMALL_KIB: u64 = 160 << 10;
+
+/// Freed blocks are discarded for this long after the process was near its budget. What had filled
+/// it is freed meanwhile, and would leave holes that the next burst's blocks may not fit.
+const AFTERMATH: Duration = Duration::from_secs(60);
 
 /// The process is at rest when its size has not changed for this long.
 const REST: Duration = Duration::from_secs(5);
@@ -56,15 +65,17 @@ pub(crate) struct ThreadHeap {
 }
 
 impl ThreadHeap {
-    /// Gives back this thread's free pages, if they are wanted.
-    pub(crate) fn tend(&mut self, budget_bytes: Option<usize>) {
+    /// Gives back this thread's free pages, if they are wanted. Returns whether they were.
+    pub(crate) fn tend(&mut self, budget_bytes: Option<usize>) -> bool {
         if let Some(bytes) = budget_bytes {
             BUDGET_KIB.store(bytes as u64 >> 10, Ordering::Relaxed);
         }
         let asked = REQUESTS.load(Ordering::Relaxed);
-        if std::mem::replace(&mut self.answered, asked) != asked {
+        let are_wanted = std::mem::replace(&mut self.answered, asked) != asked;
+        if are_wanted {
             mimalloc::collect(true);
         }
+        are_wanted
     }
 }
 
@@ -99,6 +110,7 @@ fn watch(usual_delay: std::ffi::c_long) -> io::Result<std::convert::Infallible> 
     let status = File::open("/proc/self/status")?;
     let (mut allowed_kib, mut last_kib) = (0, 0);
     let (mut thrifty_until, mut changed_at) = (None, Instant::now());
+    let mut short_at = None;
     loop {
         let kib = resident_kib(&status)?;
         RESIDENT_KIB.store(kib, Ordering::Relaxed);
@@ -109,6 +121,8 @@ fn watch(usual_delay: std::ffi::c_long) -> io::Result<std::convert::Infallible> 
             mimalloc::collect(true);
         }
         let is_short = kib > BUDGET_KIB.load(Ordering::Relaxed) / 4 * 3;
+        short_at = is_short.then(Instant::now).or(short_at);
+        Heap::set_discarding(short_at.is_some_and(|at| at.elapsed() < AFTERMATH));
         if kib > allowed_kib || (is_short && kib > last_kib) {
             REQUESTS.fetch_add(u64::from(is_short), Ordering::Relaxed);
             thrifty_until = (kib < SMALL_KIB || is_short).then(|| Instant::now() + THRIFT);

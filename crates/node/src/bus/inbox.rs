@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::ViewNumber;
+use super::{ViewNumber, kept_room};
 use crate::view::View;
 
 pub(crate) enum Input<M> {
@@ -43,6 +43,12 @@ impl<M> Default for Inbox<M> {
 impl<M> Inbox<M> {
     pub(crate) fn push(&mut self, written_under: ViewNumber, bytes: usize, input: Input<M>) {
         self.queue.push_back((written_under, bytes, input));
+    }
+
+    pub(crate) fn shrink(&mut self) {
+        for queue in [&mut self.queue, &mut self.early] {
+            queue.shrink_to(kept_room(queue.len()));
+        }
     }
 
     pub(crate) fn has_input(&self) -> bool {
