@@ -170,7 +170,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | question | entries |
 | --- | --- |
 | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
-| Does release 0.3 keep its promises, and how fast is it? | [check-of-0.3](check-of-0.3.md), [figures-of-0.3](figures-of-0.3.md) |
+| Does release 0.3 keep its promises, and how fast is it? | [check-of-0.3](check-of-0.3.md), [its new mechanisms](check-of-0.3-mechanisms.md), [figures-of-0.3](figures-of-0.3.md) |
 | Does release 0.2 keep its promises? | [last-check-of-0.2](last-check-of-0.2.md), [cases-of-0.2](cases-of-0.2.md) |
 | What have the fixes since 0.2.0 cost, and which were undone? | [fixes-after-0.2](fixes-after-0.2.md) |
 | Do the operator's tools and the installation do what was asked? | [operators-check](operators-check.md) |

@@ -1,7 +1,7 @@
 # Bug 2682: what no share counts takes a node past a small budget
 
-**Open in part.** It breaks P6's bound on memory by up to 11%, with a budget of 320 MiB and route memory nearly full. No session ended and no route was wrong.
-Two of its causes are mended, which saves about 30 MiB in the case. The audit's `all-at-once` can still pass the budget.
+**Open.** It breaks P6's bound on memory by up to 11%, with a budget of 320 MiB and route memory nearly full. No session ended and no route was wrong.
+One of its causes is mended, which held 9 to 21 MiB. The audit's `all-at-once` can still pass the budget.
 
 **Who found it.** [The outside check](../../check-of-0.3.md), at f786a859.
 
@@ -36,8 +36,9 @@ After the attack such pages came to 72 MiB, for about 20 in use. Which burst wid
 - That the audit's 338 rests on holes. The next attack begins while lagging clients still hold the growers' withdrawn routes. In one run those old values took 107 MiB, and two nodes were then stopped.
 - That the allocator's pages can be visited while the node runs. Nodes died of that trace.
 
-## The fix
+## Two changes, of which one was kept
 
+The first needs `unsafe` code on every free, had no second reader and did not mend the audit, so it is [a patch](../../../experiments/discard-freed-blocks.patch). The second was not run by itself.
 Neither change acts until the process has had three quarters of its budget, and no share has changed.
 
 - **A freed block of 8 to 80 KiB gives its pages to the kernel** (`Heap` in `stratus/sys.rs`). That goes on for a minute after the process has shrunk, as the routes of an attack are freed only then.
@@ -72,4 +73,4 @@ the growth attack alone took 353. A second run with the fix was too starved to r
 
 A base of about 96 MiB instead of 64 may help, with a larger least budget. Until then, leave a small budget a fifth more of the machine than it names.
 
-**Tests.** `paused_growers_pass_the_budget.py`, and the two tests of discarding in `stratus/sys.rs`. `make audit PARTS=all-at-once` may fail.
+**Tests.** `paused_growers_pass_the_budget.py` and `make audit PARTS=all-at-once` may fail.
