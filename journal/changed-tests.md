@@ -559,7 +559,7 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | The simulator's restarting peers | A TCP-AO peer that restarts silently, and is passive or stays away for its hold time, no longer expects its routes to be kept (seeds 41000000211 and 41000000363). It sends nothing at all, like a dead peer, whose routes go with the hold timer. | Sound: RFC 4724 keeps no routes past a hold timer's NOTIFICATION, and the seeds draw as before. **A little looser than it need be:** it also excuses peers with the N bit or LLGR, whose routes do stay. |
 | `distance_allows_more_fallbacks_but_only_small_ones` | Its large decision has 255 hops, not 200, as [the bound](carrier-burst.md) is now 1 KiB in place of 512 bytes. | As strict: 255 hops are just over the new bound. The bound itself is the product's, and has doubled. |
 | Case 272, `reader_and_change_pass_the_budget` | It fills route memory to its 17% in steps of 1,500 routes, not 12,000. The large step ended at 19%, where the change is rightly refused. | No limit or check changes. **Slightly lighter,** by up to 2% of route memory, which the case never asked for. |
-| The replay buffer's tests | Earlier segments are now always replayed (bug 2741). Two tests read the last frames from the buffer's field, and a slot gives 76 frames back, not 12. | As strict on what no peer can displace, and on the bound, which is still exact. Bug 309's test is stricter. |
+| The replay buffer's tests (since restored, with one test added) | Earlier segments are now always replayed (bug 2741). Two tests read the last frames from the buffer's field, and a slot gives 76 frames back, not 12. | As strict on what no peer can displace, and on the bound, which is still exact. Bug 309's test is stricter. |
 | The filter's forged ARP answer | It names a wrong MAC in the message, and not only in the frame (bug 1884). | As strict for the new rule. **The old frame is now let in,** by design. So where a switch checks frames' sources but not ARP's, a pin no longer keeps a forger's flood out of the gateway's queue. |
 | `no_progress_is_reported_while_the_forwarder_stands_still` | A thread that has run between two reports is not stuck (bug 2681). | Stricter: both assertions stay, and two are new. |
 | `a_trickle_that_overtakes_a_thousand_first_tables…` and `the_backlogs_of_a_thousand_peers_under_churn…` | They use VPN routes, as unicast changes now [run ahead](running-ahead.md) and split no range. Two new tests count unicast pins. | As strict: the bounds are those of before. |

@@ -75,12 +75,19 @@ def table(heads: list[str], lines: Iterable[list[str]]) -> str:
     return "\n".join(f"| {' | '.join(line)} |" for line in zip(*columns))
 
 
+def busy_mark(records: list[Record], row: Row) -> str:
+    """For a row with a run from which the host took a core or more."""
+    runs = (run for run in records if (run.scenario, run.program) == (row.scenario, "stratus"))
+    return "†" if any(run.steal_s >= run.took_s for run in runs) else ""
+
+
 def against_targets(records: list[Record], rows: list[Row]) -> str:
     def line(row: Row, above: Row | None) -> list[str]:
         values = outcomes(records, row)
         scenario = "" if above and above.scenario == row.scenario else f"`{row.scenario}`"
         target = ", ".join(filter(None, [amount(row, row.target), judged(row, values)]))
-        return [row.what, f"{scenario} {row.phase}".strip(), listed(row, values), target, amount(row, row.roofline)]
+        runs = listed(row, values) + busy_mark(records, row)
+        return [row.what, f"{scenario} {row.phase}".strip(), runs, target, amount(row, row.roofline)]
 
     lines = map(line, rows, [None, *rows])
     return table(["case", "scenario and phase", "each run", "target", "roofline"], lines)
