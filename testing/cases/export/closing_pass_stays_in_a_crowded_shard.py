@@ -2,11 +2,13 @@
 """A feed has 60,000 /48s of one IPv6 /32, which share 2,000 attribute sets, and changes them all every 2 s for 16 s. Three clients read at 150 to 250 KB/s,
 which is the whole table in 4 to 7 s. Then all input goes quiet. No node fails.
 
-Each client must be right within 30 s (P3). CONTROL=1 spreads the same number of routes over many /32s."""
+Each client must be right within 30 s (P3). CONTROL=1 spreads the same number of routes over many /32s.
+RATES sets the three rates: below 128 KiB/s a client is sent short steps (bug 2860)."""
 
 from operating import *
 
 COUNT, SETS = 60_000, 2000
+RATES = [int(it) for it in ENV("RATES", "150000,200000,250000").split(",")]
 KEYS = [(V6, b"\x30" + ((0x24000001 << 16) + (n * 4099 if CONTROL else n)).to_bytes(6, "big")) for n in range(COUNT)]
 
 
@@ -17,7 +19,7 @@ def check(lab):
     clients = [Speaker(f"198.19.0.{n}", [V6], hold=60, buffer=32 << 10) for n in (11, 12, 13)]
     feed.send(table(0))
     assert wait_for(lambda: all(len(it.table) == COUNT for it in clients), 30)
-    for it, rate in zip(clients, (150_000, 200_000, 250_000)):
+    for it, rate in zip(clients, RATES):
         it.rate = rate
     last = int(ENV("ROUNDS", 9))
     for version in range(1, last + 1):
