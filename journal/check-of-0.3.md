@@ -1,8 +1,8 @@
 # The outside check of 0.3
 
-Somebody who wrote none of the code checked it against [the promises](../testing/promises.md). This is the early pass, at **f786a859**, made while there was time to mend. It covers no later change.
+Somebody who wrote none of the code checked it against [the promises](../testing/promises.md). The early pass, at **f786a859**, was made while there was time to mend. [The last pass](#the-last-pass) is at the end.
 
-**Apart from the cases of open bugs, no run showed a lost route, a step back, a gap or a divergent stream.** One showed a dead peer's routes that stayed (bug 2741). The pass is not complete: it had eight cores for an hour.
+**In the early pass, apart from the cases of open bugs, no run showed a lost route, a step back, a gap or a divergent stream.** One showed a dead peer's routes that stayed (bug 2741). The pass is not complete: it had eight cores for an hour.
 
 ## What ran
 
@@ -71,3 +71,43 @@ Up to 14 cases shared four cores. The *load* is the mean number of runnable thre
 
 - That most cases take under a core. Those of export, deciding, memory and flow take one to three. Beyond a load of 5, false failures cost as much time as the crowding gained.
 - That the memory of bug 2682 was a plain regression. A second run of 4833e38c came within 2 MiB of the limit too.
+
+## The last pass
+
+A second outsider made it at **49e7b8d3**, in 25 minutes on 20 cores. **It is a sample: 184 of 1,220 rows.** The host stole a fifth of the machine's time, and up to 60% of single cores, and I crowded them at first.
+
+**It found one regression,** [bug 2860](bugs/export/bug-2860-short-steps-pack-badly.md), which 4a0177a4 mends. **A peer's routes still stayed after its Cease in two runs** (bug 2741).
+Sessions ended in five runs on crowded cores, and not when those ran with less beside them. No run showed a step back or a divergent stream.
+
+| check | ran | result |
+| --- | --- | --- |
+| The `mended` and `open` cases | 45 of `export`, 34 of `upgrade`, 31 of `families`, 21 of `deciding`, 10 each of `sessions`, `flow` and `bfd`, 8 of `restart`, 7 of `memory`, 6 of `health`, 2 of `ingress`. Seven are seeded searches. | Of 182 mended ones, 158 passed at once, and 24 failed. Two open ones showed their bugs. |
+| The audit | 8 parts that the early pass had not run | `crowd-sessions`, `named-growth`, `full-policy` and `full-drain` passed. The other four are below. |
+| At **4a0177a4** | The row of bug 2860, two of 340, two of 1300, one each of 1222 and 902, and three of 309 | Eight passed, and two of bug 309 failed. Nothing else was run with that commit. |
+
+**Not run:** the other 1,036 rows. **175 rows ran in neither pass,** most of `memory` and `containment`, and nor did the audit's `spread`. The audit's other 46 parts ran only at f786a859.
+
+### Its failures
+
+Limits and seeds were the same in every run.
+
+| row or part | first run (load) | later runs (load) | reading |
+| --- | --- | --- | --- |
+| 340 `closing_pass_stays_in_a_crowded_shard` | its set-up was late (12.6) | A client was over 100 s late, then 71 s. With f786a859 19 s, with 4a0177a4 23 s (3 to 4). | **bug 2860** |
+| 309 `signed_reset_passes_a_cease` | passed at 49e7b8d3 | With 4a0177a4 one peer's routes stayed in 1 run of 3. With f786a859 both runs failed. | **the rest of bug 2741** |
+| 309 `cease_in_takeover_keeps_routes` | passed at 49e7b8d3 | With 4a0177a4 BIRD's route stayed in 1 run of 5 (3.5). With f786a859 in none of 4 (2). | The log has a reset and no Cease, as in bug 2741. **Not traced, and not shown to be old.** |
+| `named-tombstones` | a bystander timed out | A node took 280 MiB of 256, and 266 with f786a859. | **It never passed.** The memory looks like bug 2682. |
+| 1081 `rejoin_beside_slow_clients` | timed out (12.5) | Its clients were still reading after 30 s (9.2), also with f786a859 (9.4). | **It never passed.** Probably its own 600 clients starve it. |
+| `sixteen`, `floods-routed`, 456 `repeats_under_attack` | cut off after 600, 600 and 400 s | `floods-routed` was stopped in its fifth attack. Restarts under floods took 60 s each. | **No verdict.** None had reported a fault. |
+| 714 `upgrade_mistakes interrupted`, `upgrade_by_hand differences apart 1 5` | One timed out (12.6). In the other, two hand-overs were called off (7.0). | **not repeated** | probably load |
+| 1900 `JOINING=40 TERMS=220 flood_outruns_export` | five hold timers expired, and clients were 150 s late (6.9) | The feed's session ended (4.0). Alone it passed (1.4), as did f786a859. With both, workers counted as stuck. | load; **it has little room** |
+| 714 `upgrade_by_hand busy` | a wrong label, and a hand-over called off (12.1) | passed once mended (4.2) | [The case's source could send that label itself](changed-tests.md#in-the-check-of-03). |
+| 714 `upgrade_by_hand manual routed` | an early End-of-RIB (8.0) | the same (5.7), then passed (2.6) | The slow runs outlasted the 60 s of `rt_constrain.wait`. |
+| 444 `many_locations_take_nodes_out`, 81 `full_wide_card` | could not run (11.3, 10.2) | a node was taken out (3.4, 6.1), then passed (1.6, 3.6) | load |
+| 97 `narrow_paced_takeover`, 1524 `rollback_past_a_trial_closes_idle_feeds` | sessions ended (9.3, 21.0) | passed (2.9, 2.2) | probably load; not traced |
+| 1457 `takeover_applies_a_new_tcp_mss` | segments grew from 536 to 1,460 bytes (19.3) | passed (2.8) | Probably none had come at the first look. |
+| 620 `many_costly_floods` | a change took 40 s, of 30 (2.9) | passed (2.1), as did f786a859 | perhaps stolen time; not traced |
+| 616 `bfd_promises faults` routed, 934 `lossy_bystander_switches_bfd_off`, 244 `flappers_use_the_rest_after_a_hold`, `idle` | withdrawals were late (8 to 12) | passed (4 to 6) | load |
+| 224 `filter_after_an_end`, 459 `slow_client_repeats`, 1300 `new_routes_wait_for_a_slow_table`, 1069 `large_filters_change_together`, 1560 `four_closings_leave_a_range_open`, 1886 `snooping_switch_hides_ipv6_address`, 714 `upgrade_mistakes abandoned` | could not run, or timed out (6 to 15) | passed (2 to 4) | load |
+
+**Wrong guess:** that three parts of the audit fit beside the cases. Its large parts fill four cores each, so most of the time went to false failures and their second runs.

@@ -19,6 +19,8 @@ Only the routes of one step share UPDATEs. Here 32 KiB hold about one route of e
 
 **The fix** (4a0177a4). Steps are short only within 2 s of the last change to the Loc-RIB (`QUIET_AFTER`).
 
+With it, clients of 110 to 150 KB/s were right after 21 to 24 s, in one run of each row.
+
 **What remains,** by the code. While any changes trickle in, such a backlog is still packed badly. P3 promises nothing until input is quiet.
 
 **The case.** `RATES=110000,115000,120000 closing_pass_stays_in_a_crowded_shard.py`. The row of bug 340, whose slowest client is just above that rate, showed it on busy cores.

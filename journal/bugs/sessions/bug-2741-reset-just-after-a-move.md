@@ -12,3 +12,5 @@
 
 **It is mended only in part.** That script passed 26 runs in all, but `signed_reset_passes_a_cease.py` failed once in 21, for one peer of 20. That run shared its cores with other cases, and kept no log.
 By reading, a reset can still overtake the replay: the forwarder sends it straight to the new owner, while replayed frames go through a worker and a link between nodes. A new owner would have to hold resets until the replays have come.
+
+In [the last check](../../check-of-0.3.md#the-last-pass) it failed once more in four runs, and so did `cease_in_takeover_keeps_routes.py`, with an unsigned BIRD, once in six.
