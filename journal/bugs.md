@@ -1091,11 +1091,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
 | 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended in part |
 | 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | **open** |
-<<<<<<< HEAD
 | 2840 | [routes that are ahead delay prompt clients when an export policy changes](bugs/export/bug-2840-routes-ahead-delay-a-prompt-client.md) | **open** |
-=======
 | 2860 | [short steps pack a crowded shard badly, so a slow client is late by minutes](bugs/export/bug-2860-short-steps-pack-badly.md) | mended |
->>>>>>> final
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.
