@@ -576,9 +576,6 @@ The first five rows are in `crates/tcp/tests/budget`. They are **looser where no
 | `long_preview_holds_up_urgent_commands`, `slow_preview_passes_the_loss_guard`, `marker_overtakes_barrier`, `ended_path_after_a_read`, `put_off_reset_is_lost` and `history` | Their long policies' conditions stand under `not.not`. [The index of terms](term-index.md) had made that load free, so they could pass without reaching what they test. No count, limit or assertion changes. | Stricter: the same verdicts, at their first cost. Read, not run. None of them would notice if the index learned to look under `not`. |
 | `hand_over_behind_hidden_backup` | The same for bug 210's row, which has `COSTLY=1` and 500 such terms in place of 2,500 free ones. Bug 743's row is unchanged: it tests that plain terms are cheap. | Stricter than it had become. Nobody has shown that 500 terms still bring out bug 210, which 2,500 once did. |
 | `silent_first_table` | The same, with 600 terms in place of 20,000 free ones. Its table had come to take under the 30 s that bug 45 needs. With thousands it shows [bug 2742](bugs/export/bug-2742-cuts-of-a-costly-step.md), which has a row of its own. | Stricter than it had become, and the larger load is still run. It does not check that its table took 30 s, so a faster machine can pass it idly. |
-| `long_preview_holds_up_urgent_commands`, `slow_preview_passes_the_loss_guard`, `marker_overtakes_barrier`, `ended_path_after_a_read`, `put_off_reset_is_lost` and `history` | Their long policies' conditions stand under `not.not`. [The index of terms](term-index.md) had made that load free, so they could pass without reaching what they test. No count, limit or assertion changes. | None |
-| `hand_over_behind_hidden_backup` | The same for bug 210's row, which has `COSTLY=1` and 500 such terms in place of 2,500 free ones. Bug 743's row is unchanged: it tests that plain terms are cheap. | None |
-| `silent_first_table` | The same, with 600 terms in place of 20,000 free ones. Its table had come to take under the 30 s that bug 45 needs. With thousands it shows [bug 2742](bugs/export/bug-2742-cuts-of-a-costly-step.md), which has a row of its own. | None |
 | `Load` in `lib/speakers.py` | A route's label is made from the version in its tag. It was made from a second look at a counter that all sources' threads share, so a source could itself send the "wrong label" that `upgrade_by_hand busy` once reported. With frequent thread switches 95 of 300,000 changes had that, and now none. No assertion changes. | None |
 | `closing_pass_stays_in_a_crowded_shard` | `RATES` sets its clients' rates, for a new row of bug 2860. The default is as before. | None |
 

@@ -111,3 +111,41 @@ Limits and seeds were the same in every run.
 | 224 `filter_after_an_end`, 459 `slow_client_repeats`, 1300 `new_routes_wait_for_a_slow_table`, 1069 `large_filters_change_together`, 1560 `four_closings_leave_a_range_open`, 1886 `snooping_switch_hides_ipv6_address`, 714 `upgrade_mistakes abandoned` | could not run, or timed out (6 to 15) | passed (2 to 4) | load |
 
 **Wrong guess:** that three parts of the audit fit beside the cases. Its large parts fill four cores each, so most of the time went to false failures and their second runs.
+
+## The simulator's fresh seeds
+
+**About 1,600 ran, and not 10,000.** They were from 41000000000 on, where every feature can be drawn, at f786a859 and 04adc650. Such a seed takes about ten processor seconds. Both searches were stopped, so the count is from their last failures.
+The author of the fixes below also ran and read these, so this part had no independent reader. Twelve failed, as did one of 40 with `--with bfd`:
+
+| seeds, after 41000000000 | what | now |
+| --- | --- | --- |
+| 48 | A late BFD Final ended a session. | [bug 2591](bugs/bfd/bug-2591-late-final-ends-the-next-session.md), mended |
+| 426, 776 | Late answers vouched for lost BFD packets. | [bug 2593](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md), mended |
+| 42000000019 | A closed TCP-AO connection lingered. | [bug 2592](bugs/sessions/bug-2592-notification-lingers.md), mended |
+| 211, 363 | A TCP-AO peer that restarted silently lost its routes at the hold timer. | [A limit](../docs/known-issues.md#limits). The script now expects that. |
+| 622; 1388, unread | Ingress was still moving after 30 s, as TCP-AO peers kept falling silent like dead ones. | The script should excuse that. It still fails. |
+| 388 | After eleven such failovers, a peer whose flow one node dropped lost its session. | Like [bug 196](bugs/ingress/bug-196-all-nodes-accused-at-once.md); not traced further. It still fails. |
+| 914; 1529, unread | All links were down for 19 s, so our hold timer paused. A restart-capable peer then reset the connection and stayed away, and its routes were kept for its Restart Time. The script expects the hold timer's expiry. | Both rules are in the manual. It still fails. |
+| 1433; 1695, unread | A receipt awaited a TCP-AO peer that kept restarting before its End-of-RIB. | As the manual says. It still fails. |
+
+The unread seeds had the same message as the one beside them. Of the 2,300 fixed seeds, 2103 failed at 454c960a, [by the first fix of bug 2741](bugs/sessions/bug-2741-reset-just-after-a-move.md).
+
+## The referee at full size
+
+These ran at 454c960a, on 32 vCPUs of which the host took one to three.
+
+| workload | result |
+| --- | --- |
+| `maintenance-night`, unchanged | Passed. No session ended, and 1,200 clients' tables were equal. |
+| `many-talkers`, 5 nodes | Passed. `load/clients` took 38.9 s, against a target of 40. |
+| `rejoin-in-a-crowd`, 5 nodes | Passed. The cluster had settled 15.3 s after the restart, and the p99 was 104 ms. |
+| `split-fabric` | **The referee reported that a minority spoke.** A first run was stopped, as the machine lacked `nft`. |
+
+That report is of the first cut, which lasts 0.4 s: node 7 sent an UPDATE "2.26 s after the cut", which was two seconds after the heal. The referee ends a cut's capture when the heal's hook starts, but knows of the capture only once the cut's hook has returned.
+Here the heal came first, so that capture was never ended, and it is the only cut that the summary does not list. In the nine other cuts no minority node sent any UPDATE.
+The blips alone, with that cut lengthened to 0.9 s, then passed at 49e7b8d3. The whole workload was not run again. Nor was the VPN checker run with `-scale 1.7`.
+
+## From outside the checkout
+
+At 49e7b8d3, the Debian package ran three nodes and two BIRDs (`try-package.sh`), and `make image` passed. A program from `cargo install --git`, built with less optimisation, ran the whole tutorial.
+`earlier_disks_start.py` passed at f786a859 with the real 2595a5b0 and 4833e38c. `make guest` was not run.

@@ -57,7 +57,7 @@ def listed(row: Row, values: list[Outcome]) -> str:
     """Every run, from the best to the worst."""
     measured = " / ".join(map(digits, sorted(numbers(values))))
     words = [it for it in values if isinstance(it, str)]
-    return " / ".join([measured + unit(row), *words] if measured else words) or "not run"
+    return " / ".join([measured + unit(row), *words] if measured else dict.fromkeys(words)) or "not run"
 
 
 def judged(row: Row, values: list[Outcome]) -> str:
