@@ -36,3 +36,6 @@ After 49e7b8d3 came the second forms of the fixes of bugs [2741](bugs/sessions/b
 
 **`many-policies`** had a burst of 173 ms in a second run of the same seed, with 200 s stolen. In the first, input came at three quarters of its rate, and most output only when the burst had ended, as in a flood. That was not traced.
 f786a859 had 47 ms in between, but its load took 48.6 s and broke P3, where ours took 19.6 and 24.2 s. So a loss in this burst is likely.
+
+**4a0177a4, the last code.** `make scale` passed, with processor times from 15% under its baseline to 11% over. The host took 2,086 s in those 647, and over five cores during `kestrel` and `kestrel-kill`.
+Their bursts then had 1 to 2.2 s, and the withdrawal took 11.5 s. Signed sites had a burst of 266 ms, and `services` one of 112. `crowd` ran afterwards in calm, and had 1,514 ms.
