@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 19,
-    oldest: 19,
+    version: 20,
+    oldest: 20,
 };
 
 impl Protocol {
