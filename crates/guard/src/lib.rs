@@ -16,6 +16,7 @@
 //! A thread that the watchdog does not watch has no guard, so a panic still fails a test or a simulation.
 
 mod bug;
+mod deadline;
 #[cfg(feature = "planted")]
 pub mod false_alarms;
 mod incident;
@@ -26,6 +27,9 @@ mod suspects;
 pub mod watchdog;
 
 pub use bug::{Bug, Cause, confirm, first_to_fail};
+pub use deadline::{
+    Deadline, count_readings_as, longest_turns, measure_turns, processor_time, turn_is_over,
+};
 pub use incident::{Cost, Incident, Stage};
 pub use quarantine::{Case, Quarantine};
 pub use run::{Pace, Whole, enter, expect, has_hung, progress, roomy, run, step, whole};

@@ -174,6 +174,7 @@ pub fn expect(pace: Pace) {
 /// Begins a turn of the thread's main loop. The watchdog reports one that takes a second.
 pub fn step() {
     HAS_HUNG.set(false);
+    crate::deadline::begin_turn();
     if let Some(vitals) = VITALS.get() {
         count(&vitals.steps);
     }
@@ -189,6 +190,7 @@ pub fn has_hung() -> bool {
 /// Says what the thread does next, for that report.
 #[inline]
 pub fn enter(activity: &'static &'static str) {
+    crate::deadline::enter(activity);
     if let Some(vitals) = VITALS.get() {
         (vitals.activity).store(ptr::from_ref(activity).cast_mut(), Relaxed);
     }

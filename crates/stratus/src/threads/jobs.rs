@@ -40,6 +40,7 @@ fn start(threads: usize, name: &'static str) -> Option<ThreadPool> {
         for watched in pool.broadcast(|_| guard::watchdog::watch_this_thread(name, TICK)) {
             watched?;
         }
+        pool.broadcast(|_| guard::measure_turns(name));
         anyhow::Ok(pool)
     };
     let complain = |error: &_| warn!("cannot start {name} threads, so one does it all: {error}");

@@ -66,6 +66,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
         links(&mut text, &status, map, me);
     }
     work(&mut text, &stats);
+    turns(&mut text);
     ways(&mut text, &stats);
     super::bmp::metrics(&api, &mut text);
     memory(&mut text, &crate::heap::with_resident(stats).memory);
@@ -132,6 +133,15 @@ fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
         ("shards", share.shards as u64, "Groups of prefixes for which this node runs the decision process"),
         ("sessions_short_of_copies", short as u64, "Its sessions that lack a standby"),
     ]);
+}
+
+fn turns(text: &mut Text) {
+    let help = "The processor time of a routing thread's longest turn since the node started";
+    text.family("longest_turn_seconds", "gauge", help);
+    for (thread, time) in guard::longest_turns() {
+        let name = format!("longest_turn_seconds{{thread=\"{thread}\"}}");
+        text.sample(&name, time.as_secs_f64());
+    }
 }
 
 fn ways(text: &mut Text, stats: &Stats) {
