@@ -25,7 +25,7 @@ pub use attributes::{
 };
 pub use counts::{Counts, FamilyCounts, ListKind, for_each_list, whole_messages};
 pub use dialect::{AmbiguousLabels, Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
-pub use family::{ByFamily, Families, Family, Membership};
+pub use family::{ByFamily, Families, Family, Membership, Respelling};
 pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, may_hold_update, message_len};
 pub use nlri::{
     BadKey, Format, Ipv4, Ipv4Prefix, Ipv6, Ipv6Prefix, Key, MOST_LABELS, Nlri, Opaque, OpaqueKey,

@@ -12,7 +12,7 @@ use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, value};
 
 use crate::check::{Checked, require};
 use crate::file::{At, RouteKeys};
-use crate::policy::one_community;
+use crate::policy::{Age, one_community};
 use crate::{Config, Error};
 
 /// The address from which our own routes seem to come. No peer can have it.
@@ -40,9 +40,23 @@ pub struct OwnRoute {
     pub expires: Option<Duration>,
 }
 
-/// Reads the name of a route that may be originated.
+/// Reads the name of a route that is to be originated.
+pub fn new_route_key(text: &str) -> Result<Key, Error> {
+    new_key(text).map_err(|(problem, remedy)| Error::new(problem, remedy))
+}
+
+/// Reads the name of a route that a saved configuration may have.
 pub fn route_key(text: &str) -> Result<Key, Error> {
     key(text).map_err(|(problem, remedy)| Error::new(problem, remedy))
+}
+
+fn new_key(text: &str) -> Result<Key, Problem> {
+    let key = key(text)?;
+    let mistake = match &key {
+        Key::Opaque(rule) => rule.mistake_in(text),
+        _ => None,
+    };
+    mistake.map_or(Ok(key), |problem| Err((problem, "correct the rule")))
 }
 
 fn key(text: &str) -> Result<Key, Problem> {
@@ -149,11 +163,13 @@ impl RouteKeys {
 pub(crate) fn routes(
     written: &BTreeMap<At<String>, RouteKeys>,
     ours: &[IpAddr],
+    age: Age,
 ) -> Checked<BTreeMap<Key, OwnRoute>> {
     let mut routes = BTreeMap::new();
     for (name, keys) in written {
         let located = |(problem, remedy): Problem| name.mistake(problem, remedy);
-        let key = key(name).map_err(located)?;
+        let read = if age == Age::New { new_key } else { key };
+        let key = read(name).map_err(located)?;
         let route = keys.check(key.family(), ours).map_err(located)?;
         let is_new = routes.insert(key, route).is_none();
         require(is_new, name, "this route is listed twice", "keep one entry")?;

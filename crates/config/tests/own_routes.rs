@@ -47,3 +47,54 @@ fn a_rule_without_an_action_is_a_change() {
         "{shown}"
     );
 }
+
+/// Bugs 3144 and 3180.
+#[test]
+fn a_mistyped_rule_is_refused_unless_it_is_saved_already() {
+    for (rule, cause) in [
+        (
+            "ipv4-flowspec:proto=6|17|,dport=>=49152",
+            "`proto=6|17|` lacks a test",
+        ),
+        ("ipv4-flowspec:dport=70000", "`dport` is at most 65535"),
+        ("ipv4-flowspec:proto=6|300", "`proto` is at most 255"),
+        (
+            "ipv4-flowspec:length=<5000000000",
+            "`length` is at most 65535",
+        ),
+        ("ipv4-flowspec:dscp=64", "`dscp` is at most 63"),
+        (
+            "ipv4-flowspec:tcp-flags=0x1002",
+            "`tcp-flags` has only the bits",
+        ),
+        (
+            "ipv6-flowspec:fragment=0x01",
+            "`fragment` has only the bits 0x0e",
+        ),
+        (
+            "ipv6-flowspec:flow-label=1048576",
+            "`flow-label` is at most",
+        ),
+        ("ipv4-flowspec:proto=17/2", "`proto` is wider"),
+        ("ipv4-flowspec:0x03c111", "reserved bits"),
+        ("ipv4-flowspec:0x0301", "no valid rule"),
+        ("ipv6-flowspec:dst=2001:db8::/32@16", "before its offset"),
+    ] {
+        let saved = with_route(&format!("'{rule}' = {{}}")).unwrap();
+        let in_a_file = Config::parse_new(saved.text()).unwrap_err();
+        for error in [in_a_file, stratus_config::new_route_key(rule).unwrap_err()] {
+            assert!(error.to_string().contains(cause), "{rule}: {error}");
+        }
+        assert!(
+            saved
+                .routes
+                .contains_key(&stratus_config::route_key(rule).unwrap())
+        );
+    }
+    for rule in [
+        "ipv4-flowspec:dst=192.0.2.0/24,proto=255,port=80/2|65535,fragment=0x0f",
+        "ipv6-flowspec:dst=0:db8::/32@16,src=::/0,tcp-flags=all:0xfff,flow-label=1048575",
+    ] {
+        stratus_config::new_route_key(rule).unwrap();
+    }
+}

@@ -20,12 +20,14 @@ pub const ALPN: &[u8] = b"stratus-handover";
 /// No request or reply is longer.
 pub const LONGEST_MESSAGE_BYTES: usize = 1 << 30;
 /// The names in a `requires` list that this release understands. All of the first format needs none.
-const FEATURES: &[&str] = &[EARLIER_UPDATES, FLOWSPEC_SPARE_BITS, TCP_AO];
+const FEATURES: &[&str] = &[EARLIER_UPDATES, FLOWSPEC_SPARE_BITS, FLOWSPEC_TERMS, TCP_AO];
 /// The feature of [`Run::earlier_updates`].
 pub const EARLIER_UPDATES: &str = "earlier-updates";
 /// The peer has set bits after a prefix in a flowspec rule, and the rule is held without them.
 /// A release that keeps such bits would miss the rule's withdrawal.
 pub const FLOWSPEC_SPARE_BITS: &str = "flowspec-spare-bits";
+/// The same for reserved bits in a rule's operators or values, and for values wider than their field.
+pub const FLOWSPEC_TERMS: &str = "flowspec-terms";
 /// The feature of [`Connection::ao_key`].
 pub const TCP_AO: &str = "tcp-ao";
 

@@ -21,7 +21,7 @@ use std::{fmt, net::IpAddr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 pub(crate) use self::spec::{Codec, Field, Flaw, Framing, OwnAttribute, Spec};
-pub use self::{by_family::ByFamily, membership::Membership};
+pub use self::{by_family::ByFamily, membership::Membership, spec::Respelling};
 
 macro_rules! families {
     ($($(#[$doc:meta])* $Family:ident = $spec:path,)*) => {

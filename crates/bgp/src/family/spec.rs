@@ -4,6 +4,8 @@
 //! again to the bytes that came. A codec is also given keys that an operator has typed, so none of
 //! its functions may panic on any bytes.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     AmbiguousLabels, Dialect, Family, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict,
     attributes::wire, nlri::NextHop,
@@ -106,6 +108,15 @@ pub(crate) enum Flaw {
     AmbiguousLabels,
 }
 
+/// How the key of a flowspec rule differs from the bytes that came. The later includes the earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Respelling {
+    /// The bits after a prefix are cleared.
+    Prefixes,
+    /// Reserved bits of an operator or a value are cleared, or a value is narrower.
+    Terms,
+}
+
 /// How an NLRI tells its length.
 #[derive(Clone, Copy)]
 pub(crate) enum Framing {
@@ -148,6 +159,16 @@ pub(crate) trait Codec: Sync {
         field: Field<'_>,
         key: &mut Vec<u8>,
     ) -> Result<OpaquePayload, Flaw>;
+
+    /// How `key`, which was read from `nlri`, differs from it, in a family whose key is all of the NLRI.
+    fn respelling(&self, _nlri: &[u8], _key: &[u8]) -> Option<Respelling> {
+        None
+    }
+
+    /// Why `key`, which was parsed from `text`, does not mean what that says, or must not be sent.
+    fn mistake(&self, _text: &str, _key: &[u8]) -> Option<String> {
+        None
+    }
 
     /// How to step over one NLRI without reading it.
     fn framing(&self) -> Framing;

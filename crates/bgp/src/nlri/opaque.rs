@@ -220,6 +220,12 @@ impl OpaqueKey {
         OpaqueKey::new(family, &codec.parse(codec.example())?)
     }
 
+    /// Why this key, which was parsed from `text`, does not mean what that says, or must not be sent.
+    pub fn mistake_in(&self, text: &str) -> Option<String> {
+        let fields = text.split_once(':').map_or(text, |it| it.1);
+        self.codec().mistake(fields, self.bytes())
+    }
+
     /// Its family.
     #[inline]
     pub fn family(&self) -> Family {

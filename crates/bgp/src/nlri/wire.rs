@@ -2,7 +2,7 @@
 
 use super::{Format, Key, Nlri, Opaque, Payload, Route};
 use crate::{
-    Dialect, Family, OpaqueKey, OpaquePayload, Prefix, Reader,
+    Dialect, Family, OpaqueKey, OpaquePayload, Prefix, Reader, Respelling,
     family::{Field, Flaw},
     with_format,
 };
@@ -128,7 +128,7 @@ pub struct RouteBuffer {
     bytes: Vec<u8>,
     /// Some of its prefixes are not [unicast](Prefix::is_unicast).
     has_non_unicast: bool,
-    first_with_spare_bits: Option<OpaqueKey>,
+    most_respelt: Option<(Respelling, OpaqueKey)>,
     /// Where a codec builds each key.
     key: Vec<u8>,
 }
@@ -152,11 +152,11 @@ impl RouteBuffer {
     #[inline]
     pub(crate) fn clear(&mut self) {
         (self.form, self.has_non_unicast) = (None, false);
-        self.first_with_spare_bits = None;
+        self.most_respelt = None;
     }
 
-    pub(crate) fn first_with_spare_bits(&self) -> Option<&OpaqueKey> {
-        self.first_with_spare_bits.as_ref()
+    pub(crate) fn most_respelt(&self) -> Option<&(Respelling, OpaqueKey)> {
+        self.most_respelt.as_ref()
     }
 
     /// Takes a field of NLRI from a peer. `None` if the end of one cannot be found. Any other flaw is
@@ -182,9 +182,9 @@ impl RouteBuffer {
             let nlri = &start[..start.len() - reader.rest().len()];
             match read {
                 Ok(payload) if !place.is_withdrawal => {
-                    if family.is_flowspec() && !nlri.ends_with(&key) {
-                        let first = self.first_with_spare_bits.take();
-                        self.first_with_spare_bits = first.or_else(|| OpaqueKey::new(family, &key));
+                    let respelling = codec.respelling(nlri, &key);
+                    if respelling > self.most_respelt.as_ref().map(|it| it.0) {
+                        self.most_respelt = respelling.zip(OpaqueKey::new(family, &key));
                     }
                     self.push(form, path_id, &key, payload);
                     continue;

@@ -22,7 +22,7 @@ pub use self::nested::{has_compound_l3_service, has_tlv_beyond_mpls, has_unknown
 pub(crate) use self::nested::{is_pmsi_tunnel, is_sr_policy};
 pub use self::peek::first_key;
 pub use self::size::UpdateSizer;
-use crate::{Family, OpaqueKey, Prefix, RouteBuffer, WireRoutes};
+use crate::{Family, OpaqueKey, Prefix, Respelling, RouteBuffer, WireRoutes};
 
 /// A decoded UPDATE. Apply its withdrawals first: a prefix that it both withdraws and announces
 /// is announced (RFC 4271 section 4.3).
@@ -86,9 +86,9 @@ impl Update {
         (self.sets()).filter_map(|it| Some((&it.attrs[..], it.routes.routes()?)))
     }
 
-    /// The first announced route whose key differs from the received bytes, as spare bits were cleared.
-    pub fn first_with_spare_bits(&self) -> Option<&OpaqueKey> {
-        self.multiprotocol.routes.first_with_spare_bits()
+    /// The announced flowspec rule whose key differs most from the received bytes.
+    pub fn most_respelt(&self) -> Option<&(Respelling, OpaqueKey)> {
+        self.multiprotocol.routes.most_respelt()
     }
 
     #[inline]

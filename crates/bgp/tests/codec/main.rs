@@ -4,6 +4,7 @@
 mod corpus;
 mod counts;
 mod encoding;
+mod flowspec;
 mod messages;
 mod reuse;
 mod rfc6793;

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use super::*;
 use Family::*;
 
-const PE: Dialect = Dialect {
+pub(super) const PE: Dialect = Dialect {
     families: Families::ALL,
     most_labels: ByFamily::all(MOST_LABELS),
     ..INTERNAL
@@ -47,12 +47,12 @@ fn reach_with(family: Family, nlri: &str, others: &str) -> Vec<u8> {
     update("", &[&attribute(14, &value), ORIGIN, AS_PATH, others], "")
 }
 
-fn reach(family: Family, nlri: &str) -> Vec<u8> {
+pub(super) fn reach(family: Family, nlri: &str) -> Vec<u8> {
     let is_policy = matches!(family, Ipv4SrPolicy | Ipv6SrPolicy);
     reach_with(family, nlri, if is_policy { SR_POLICY } else { "" })
 }
 
-fn unreach(family: Family, nlri: &str) -> Vec<u8> {
+pub(super) fn unreach(family: Family, nlri: &str) -> Vec<u8> {
     update(
         "",
         &[&attribute(15, &format!("{} {nlri}", numbers(family)))],
@@ -61,14 +61,14 @@ fn unreach(family: Family, nlri: &str) -> Vec<u8> {
 }
 
 #[derive(Debug, Default)]
-struct Said {
-    withdrawn: Vec<Route<Opaque>>,
-    announced: Vec<Route<Opaque>>,
+pub(super) struct Said {
+    pub(super) withdrawn: Vec<Route<Opaque>>,
+    pub(super) announced: Vec<Route<Opaque>>,
     attrs: Vec<u8>,
-    faults: Vec<String>,
+    pub(super) faults: Vec<String>,
 }
 
-fn said(message: &[u8]) -> Result<Said, (u8, u8)> {
+pub(super) fn said(message: &[u8]) -> Result<Said, (u8, u8)> {
     let (mut decoder, mut counts) = (Decoder::default(), Counts::default());
     counts.add_messages(message, Some(PE.add_path_in));
     let decoded = decoder.decode(message, &PE);
@@ -138,7 +138,6 @@ fn samples() -> Vec<(Family, String, &'static str, &'static [u32])> {
         (Ipv4Flowspec, "09 0120c0000201 0c8005".into(), "ipv4-flowspec:dst=192.0.2.1/32,fragment=0x05", &[]),
         (Ipv6Flowspec, "12 01200020010db8 026840123456789a 038106".into(), "ipv6-flowspec:dst=2001:db8::/32,src=::1234:5678:9a00:0/104@64,proto=6", &[]),
         (Ipv4Flowspec, "09 05910050 09 0102 c210".into(), "ipv4-flowspec:dport=80/2,tcp-flags=all:0x02&!0x10", &[]),
-        (Ipv4Flowspec, "03 03 8906".into(), "ipv4-flowspec:0x038906", &[]),
         (Vpnv4Flowspec, format!("0b {RD} 01080a"), "vpnv4-flowspec:rd=65000:1,dst=10.0.0.0/8", &[]),
         (Vpnv6Flowspec, format!("0b {RD} 0d8107"), "vpnv6-flowspec:rd=65000:1,flow-label=7", &[]),
         (LinkState, "0001 0015 02 0000000000000000 0100 0008 02000004 0000fde8".into(), "bgp-ls:node,0x02000000000000000001000008020000040000fde8", &[]),
@@ -539,8 +538,11 @@ fn bug_917_a_rule_loses_the_bits_after_a_prefix_but_not_after_an_offset() {
         let Ok(Message::Update(update)) = decoder.decode(&message, &PE) else {
             panic!("not an UPDATE");
         };
-        let changed = (received != sent).then_some(&heard.announced[0].key);
-        assert_eq!(update.first_with_spare_bits(), changed);
+        let changed = (Respelling::Prefixes, heard.announced[0].key.clone());
+        assert_eq!(
+            update.most_respelt(),
+            (received != sent).then_some(&changed)
+        );
     }
 }
 

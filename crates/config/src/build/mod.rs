@@ -100,7 +100,7 @@ pub(crate) fn config(
         timing: timing::timing(&file.cluster)?,
         restart: crate::restart::of_router(&file.router, peers.iter().map(|(_, it)| &*it.group)),
         memory_budget_bytes: memory::budget_bytes(&file.memory)?,
-        routes: crate::originated::routes(&file.route, &parts.addresses.all)?,
+        routes: crate::originated::routes(&file.route, &parts.addresses.all, age)?,
         own_group,
         drained: crate::drain::peers(&router.drained_peers, &peers),
         peers,

@@ -27,6 +27,7 @@ pub(crate) use links::Links;
 pub(crate) use order::Order;
 pub(crate) use record::{
     AwaitedBfd, Batch, BfdUp, Faults, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Record,
+    hand_over_feature,
 };
 pub(crate) use staleness::{EndMarker, Overtaken, Staleness};
 

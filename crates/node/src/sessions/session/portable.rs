@@ -10,6 +10,7 @@ use rib::{Chunk, SessionId};
 use super::Replica;
 use crate::messages::Reading;
 use crate::peer_bfd::BfdPacket;
+use crate::sessions::journal::hand_over_feature;
 use crate::sessions::journal::{
     AwaitedBfd, BfdUp, Clocks, Counters, Elapsed, Origin, Parting, Phase, Record, Staleness,
 };
@@ -72,7 +73,7 @@ impl Replica {
         };
         let families = phase.routing().map(|it| it.dialect.families);
         let required = [
-            (faults.has_spare_bits).then_some(handover::FLOWSPEC_SPARE_BITS),
+            faults.respelling.map(hand_over_feature),
             origin.ao_key().map(|_| handover::TCP_AO),
         ];
         handover::Session {
@@ -224,8 +225,9 @@ impl Replica {
         }
         (replica.life.since_s, replica.life.moves) = (session.established_unix_s, session.moves);
         replica.faults.count = session.faulty_updates;
-        replica.faults.has_spare_bits =
-            (session.requires.iter()).any(|it| it == handover::FLOWSPEC_SPARE_BITS);
+        replica.faults.respelling = [bgp::Respelling::Terms, bgp::Respelling::Prefixes]
+            .into_iter()
+            .find(|&it| (session.requires.iter()).any(|name| name == hand_over_feature(it)));
         Ok(replica)
     }
 }

@@ -202,8 +202,15 @@ impl Replica {
                     return Err(malformed(fault));
                 }
                 // Peers would be sent the rule, and then the withdrawal of its old spelling. Most take both for one.
-                if let Some(key) = update.first_with_spare_bits() {
-                    let why = format!("{key} has bits set after the length of a prefix");
+                if let Some((respelling, key)) = update.most_respelt() {
+                    let why = match respelling {
+                        bgp::Respelling::Prefixes => {
+                            format!("{key} has bits set after the length of a prefix")
+                        }
+                        bgp::Respelling::Terms => {
+                            format!("{key} came with reserved bits set, or too wide a value")
+                        }
+                    };
                     return Err(malformed(&why));
                 }
                 for withdrawn in update.withdrawn() {

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::{Query, State};
 use bgp::Key;
-use config::{Config, RouteKeys, route_key};
+use config::{Config, RouteKeys, new_route_key, route_key};
 use control::history::EXPIRED_ROUTE;
 use control::revisions::{Running, Terms, USUAL, printable_comment};
 use schemars::JsonSchema;
@@ -105,7 +105,10 @@ impl Api {
                 time.unwrap_or_default()
             ));
         }
-        let key = route_key(&asked.prefix)?;
+        let key = match keys {
+            Some(_) => new_route_key(&asked.prefix)?,
+            None => route_key(&asked.prefix)?,
+        };
         let (edits, named) = (BTreeMap::from([(key.clone(), keys)]), key.clone());
         let edit = move |old: &Config| {
             let new = old.with_routes(&edits)?;

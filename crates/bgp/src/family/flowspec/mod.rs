@@ -1,4 +1,4 @@
-//! Flow specifications (RFC 8955, RFC 8956). The key is all of the NLRI but its length, with the bits after a prefix cleared.
+//! Flow specifications (RFC 8955, RFC 8956). The key is all of the NLRI but its length, without the bits that a receiver must ignore.
 //!
 //! ```text
 //! | length: 1, or from 240 on 2 | route distinguisher, in a VPN | type | component | type | component ... |
@@ -7,8 +7,14 @@
 //! Every component is checked, as some routers reset their session over a bad one. In the text, `&` and `|`
 //! join a component's terms, and `/2` follows a value that is written in two bytes but needs only one.
 
+mod component;
+
+use self::component::{
+    DESTINATION, DSCP, FRAGMENT, NAMES, SOURCE, TCP_FLAGS, highest, parse_terms, push_conforming,
+    show_terms, terms,
+};
 use super::{
-    Codec, Family, Field, Flaw, Framing, Spec,
+    Codec, Family, Field, Flaw, Framing, Respelling, Spec,
     parts::{self, number},
 };
 use crate::{OpaquePayload, Prefix, Reader, RouteDistinguisher, nlri::NextHop};
@@ -31,105 +37,12 @@ const fn spec<const AFI: u16, const RD_LEN: usize>(
     }
 }
 
-/// The components from type 1 on. The last is for IPv6 only.
-const NAMES: [&str; 13] = [
-    "dst",
-    "src",
-    "proto",
-    "port",
-    "dport",
-    "sport",
-    "icmp-type",
-    "icmp-code",
-    "tcp-flags",
-    "length",
-    "dscp",
-    "fragment",
-    "flow-label",
-];
-const DESTINATION: u8 = 1;
-const SOURCE: u8 = 2;
-const TCP_FLAGS: u8 = 9;
-const DSCP: u8 = 11;
-const FRAGMENT: u8 = 12;
-
-const END: u8 = 0x80;
-const AND: u8 = 0x40;
-/// By the low bits of an operator: less, greater and equal, or in a bit mask, not and all.
-const COMPARISONS: [&str; 8] = ["false:", "", ">", ">=", "<", "<=", "!=", "true:"];
-const MASKS: [&str; 4] = ["", "all:", "!", "!all:"];
-
 /// From here on a length takes two bytes.
 const LONG: usize = 0xf0;
 /// FRR has room for so many terms in a component, and resets its session over longer ones.
 const MOST_SIMPLE_TERMS: usize = 5;
 
 struct Flowspec<const AFI: u16, const RD_LEN: usize>;
-
-/// The operators and values of a component, up to the one that ends it.
-fn terms<'a>(reader: &mut Reader<'a>) -> Option<Vec<(u8, &'a [u8])>> {
-    let mut terms = Vec::new();
-    loop {
-        let operator = reader.u8()?;
-        terms.push((operator, reader.bytes(1 << (operator >> 4 & 3))?));
-        if operator & END != 0 {
-            return Some(terms);
-        }
-    }
-}
-
-fn least_width(value: u64) -> usize {
-    (value.max(1).ilog2() as usize / 8 + 1).next_power_of_two()
-}
-
-fn operators(kind: u8) -> &'static [&'static str] {
-    match kind {
-        TCP_FLAGS | FRAGMENT => &MASKS,
-        _ => &COMPARISONS,
-    }
-}
-
-fn show_terms(kind: u8, bytes: &[u8]) -> Option<String> {
-    let mut text = String::new();
-    for (operator, bytes) in terms(&mut Reader::new(bytes))? {
-        if !text.is_empty() {
-            text.push(if operator & AND == 0 { '|' } else { '&' });
-        }
-        text += operators(kind).get(usize::from(operator & 7))?;
-        let value = number(bytes);
-        text += &match kind {
-            TCP_FLAGS | FRAGMENT => format!("{value:#04x}"),
-            _ => value.to_string(),
-        };
-        if bytes.len() != least_width(value) {
-            text += &format!("/{}", bytes.len());
-        }
-    }
-    Some(text)
-}
-
-fn parse_terms(kind: u8, text: &str, out: &mut Vec<u8>) -> Option<()> {
-    let mut and = 0;
-    for piece in text.split_inclusive(['&', '|']) {
-        let term = piece.trim_end_matches(['&', '|']);
-        let (name, value) = term.split_at(term.find(|it: char| it.is_ascii_digit())?);
-        let (value, width) = value
-            .split_once('/')
-            .map_or((value, None), |it| (it.0, Some(it.1)));
-        let value = match value.strip_prefix("0x") {
-            Some(digits) => u64::from_str_radix(digits, 16).ok()?,
-            None => value.parse().ok()?,
-        };
-        let width = width.map_or(Some(least_width(value)), |it| it.parse().ok())?;
-        ([1, 2, 4, 8].contains(&width) && width >= least_width(value)).then_some(())?;
-        let bits = operators(kind).iter().position(|&it| it == name)? as u8;
-        let end = if term == piece { END } else { 0 };
-        out.push(end | and | (width.ilog2() as u8) << 4 | bits);
-        out.extend_from_slice(&value.to_be_bytes()[8 - width..]);
-        and = if piece.ends_with('&') { AND } else { 0 };
-    }
-    Some(())
-}
 
 impl<const AFI: u16, const RD_LEN: usize> Flowspec<AFI, RD_LEN> {
     const VERSION: Family = if AFI == 1 { Family::Ipv4 } else { Family::Ipv6 };
@@ -177,6 +90,39 @@ impl<const AFI: u16, const RD_LEN: usize> Flowspec<AFI, RD_LEN> {
         }
         (!all.is_empty()).then_some(all)
     }
+
+    /// Whether a component is a prefix, or has its terms as they may be sent.
+    fn conforms(&(kind, bytes): &(u8, &[u8])) -> bool {
+        let mut conforming = Vec::new();
+        kind <= SOURCE
+            || push_conforming(&mut conforming, kind, Self::VERSION, bytes).is_some()
+                && conforming == bytes
+    }
+
+    /// What the key would not show of one component's text.
+    fn mistake_in_text(component: &str) -> Option<String> {
+        if component.ends_with(['&', '|']) {
+            return Some(format!("`{component}` lacks a test after its last sign"));
+        }
+        let (prefix, offset) = component.split_once('=')?.1.split_once('@')?;
+        let first_bit = prefix.parse::<Prefix>().ok()?.bits().leading_zeros();
+        (first_bit < offset.parse().ok()?)
+            .then(|| format!("`{component}` has bits set before its offset, which match anything"))
+    }
+
+    fn mistake_in_terms(component @ &(kind, bytes): &(u8, &[u8])) -> Option<String> {
+        let name = NAMES[usize::from(kind) - 1];
+        let highest = (kind > SOURCE).then(|| highest(kind, Self::VERSION))?;
+        let mut values = terms(&mut Reader::new(bytes))?.into_iter();
+        if values.any(|(_, value)| number(value) & !highest != 0) {
+            return Some(match kind {
+                TCP_FLAGS | FRAGMENT => format!("`{name}` has only the bits {highest:#04x}"),
+                _ => format!("`{name}` is at most {highest}"),
+            });
+        }
+        (!Self::conforms(component))
+            .then(|| format!("`{name}` is wider than its field, or has reserved bits set"))
+    }
 }
 
 impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
@@ -206,10 +152,28 @@ impl<const AFI: u16, const RD_LEN: usize> Codec for Flowspec<AFI, RD_LEN> {
                     key.extend_from_slice(head);
                     parts::push_masked(key, pattern, len);
                 }
-                _ => key.extend_from_slice(bytes),
+                (DESTINATION | SOURCE, _) => key.extend_from_slice(bytes),
+                _ => push_conforming(key, kind, Self::VERSION, bytes).ok_or(Flaw::BadKey)?,
             }
         }
         Ok(OpaquePayload::default())
+    }
+
+    fn respelling(&self, nlri: &[u8], key: &[u8]) -> Option<Respelling> {
+        let body = nlri.get(1 + usize::from(usize::from(*nlri.first()?) >= LONG)..)?;
+        let components = (body != key).then(|| Self::components(body))??;
+        Some(match components.iter().all(Self::conforms) {
+            true => Respelling::Prefixes,
+            false => Respelling::Terms,
+        })
+    }
+
+    fn mistake(&self, text: &str, key: &[u8]) -> Option<String> {
+        let Some(components) = Self::components(key) else {
+            return Some("these bytes are no valid rule".into());
+        };
+        (text.split(',').find_map(Self::mistake_in_text))
+            .or_else(|| components.iter().find_map(Self::mistake_in_terms))
     }
 
     fn write(&self, key: &[u8], _: &[u8], out: &mut Vec<u8>) {
