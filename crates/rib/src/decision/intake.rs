@@ -141,7 +141,14 @@ impl Intake<'_> {
             !store.is_dead(*id, age) && !store.suspects.holds_route(source.address, attrs)
         });
         table.dirty_queue.is_fed_a_flood = table.rounds.takes(run.label.is_flood);
+        let mut last_key = None;
         let mut take_one = |route: Route<F>, table: &mut PathTable<F>, store: &mut Store| {
+            // One route can cost thousands of paths (I10). The changes to one prefix stay in one step.
+            if store.searched / SEARCHED_PER_BYTE >= *budget_bytes
+                && *last_key.get_or_insert_with(|| route.key.clone()) != route.key
+            {
+                return false;
+            }
             let shard = F::shard(&route.key);
             let Some(held) = table.shards[shard.index()]
                 .as_mut()

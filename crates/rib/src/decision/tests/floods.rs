@@ -103,3 +103,38 @@ fn another_peers_change_overtakes_the_end_of_a_session() {
     owner.settle();
     assert_eq!(stale(&owner), 0);
 }
+
+/// Bug 3003.
+#[test]
+fn an_update_for_many_crowded_routes_takes_several_steps() {
+    const ROUTES: usize = 12;
+    let (mut owner, attrs) = (Owner::new(), through(&[1]).to_bytes());
+    let mut add = |host, path_ids: std::ops::Range<u32>| {
+        let (from, mut routes) = (source(Role::Client, host), RouteWriter::default());
+        for prefix in (0..ROUTES).map(aimed) {
+            (path_ids.clone()).for_each(|id| {
+                names::write(
+                    &mut routes,
+                    Some(&attrs),
+                    Nlri {
+                        prefix,
+                        path_id: id,
+                    },
+                    0,
+                )
+            });
+        }
+        owner.shards.add_source(from.clone());
+        let (mut left, mut steps) = (routes.take().to_vec(), Vec::new());
+        while !left.is_empty() {
+            let had = owner.shards.path_count();
+            let rest = (owner.shards).apply_some(from.session, &left, |_| true, &mut 100_000);
+            left = rest.unwrap().into_owned();
+            steps.push(owner.shards.path_count() - had);
+        }
+        steps
+    };
+    (1..=128).for_each(|host| drop(add(host, 0..32)));
+    // Each route's paths are now counted. A step ends soon after, and between two prefixes.
+    assert_eq!(add(129, 0..2), [2; ROUTES]);
+}
