@@ -48,6 +48,7 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     let mut running = Running { paths, lost };
     running.keep_lowest(Step::Unreachable, |path| path.merit.is_unreachable());
     running.keep_lowest(Step::LongLivedStale, |path| path.merit.is_stale());
+    running.keep_lowest(Step::InternalAs, |path| path.merit.has_internal_as());
     // Section 9.1.1: the degree of preference, and what the family compares before or after that.
     for (at, step) in steps.into_iter().flatten().enumerate() {
         running.keep_lowest(step, |path| path.merit.leading()[at]);

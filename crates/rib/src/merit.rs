@@ -13,8 +13,9 @@ const IS_EVPN: u8 = 1;
 const IS_IP_VPN: u8 = 2;
 const IS_MEMBERSHIP: u8 = 3;
 const FAMILY_BITS: u8 = 3;
-const IS_STALE: u8 = 4;
-const IS_UNREACHABLE: u8 = 8;
+const HAS_INTERNAL_AS: u8 = 4;
+const IS_STALE: u8 = 8;
+const IS_UNREACHABLE: u8 = 16;
 
 /// What the first steps compare, in their order. Lower is better.
 ///
@@ -22,7 +23,7 @@ const IS_UNREACHABLE: u8 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Merit {
-    /// The first two steps, and the family.
+    /// The first three steps, and the family.
     flags: u8,
     first: u32,
     second: u64,
@@ -36,14 +37,15 @@ pub(crate) struct Merit {
 /// later steps are then left out, and the lowest bit is set.
 ///
 /// ```text
-/// | flags: 4 | the two leading steps: 17 | AS path's length: 8 | origin: 2 | is cut: 1 |
+/// | flags: 5 | the two leading steps: 17 | AS path's length: 7 | origin: 2 | is cut: 1 |
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ShortMerit(u32);
 
-const FLAGS_AT: u32 = 28;
-const LEADING_AT: u32 = 11;
+const FLAGS_AT: u32 = 27;
+const LEADING_AT: u32 = 10;
 const PATH_LENGTH_AT: u32 = 3;
+const LONGEST_PATH: u32 = (1 << (LEADING_AT - PATH_LENGTH_AT)) - 1;
 const IS_CUT: u32 = 1;
 
 impl ShortMerit {
@@ -77,19 +79,22 @@ impl ShortMerit {
             flags,
             first,
             second,
-            as_path_len: ((self.0 >> PATH_LENGTH_AT) as u8).into(),
+            as_path_len: (self.0 >> PATH_LENGTH_AT & LONGEST_PATH) as u16,
             origin: [Origin::Igp, Origin::Egp, Origin::Incomplete][self.0 as usize >> 1 & 3],
         })
     }
 }
 
-/// What the configuration makes of a path's communities.
+/// What the configuration makes of a path's attributes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Marks {
     /// Its group has `accept_own`, so a VPN-IP path with that community beats one without (RFC 7611 section 3).
     pub(crate) heeds_accept_own: bool,
     /// It is long-lived stale, and loses to any other (RFC 9494 section 4.4).
     pub(crate) is_stale: bool,
+    /// It came with one of [`Config::internal_asns`](config::Config::internal_asns), so some iBGP peers drop it as a
+    /// loop. If it won, they would lose the route that it was made from, and withdraw it again.
+    pub(crate) has_internal_as: bool,
 }
 
 impl Merit {
@@ -118,7 +123,9 @@ impl Merit {
             _ => (0, local_pref, 0),
         };
         let merit = Merit {
-            flags: kind | (IS_STALE * u8::from(marks.is_stale)),
+            flags: kind
+                | (IS_STALE * u8::from(marks.is_stale))
+                | (HAS_INTERNAL_AS * u8::from(marks.has_internal_as)),
             first,
             second,
             as_path_len,
@@ -143,8 +150,8 @@ impl Merit {
             IS_IP_VPN => [local_pref(self.first), (self.second as u32, 1, true)],
             _ => [local_pref(self.first), is_absent(self.second == u64::MAX)],
         };
-        let length = u32::from(self.as_path_len).min(u8::MAX.into());
-        let length = (length, u8::BITS, length < u8::MAX.into());
+        let length = u32::from(self.as_path_len).min(LONGEST_PATH);
+        let length = (length, LONGEST_PATH.count_ones(), length < LONGEST_PATH);
         let (mut short, mut at) = (u32::from(self.flags) << FLAGS_AT, FLAGS_AT);
         for (bits, width, is_exact) in [first, second, length, (self.origin as u32, 2, true)] {
             at -= width;
@@ -178,12 +185,16 @@ impl Merit {
         self.flags & IS_STALE != 0
     }
 
+    pub(crate) fn has_internal_as(self) -> bool {
+        self.flags & HAS_INTERNAL_AS != 0
+    }
+
     /// What its [`Merit::leading_steps`] compare.
     pub(crate) fn leading(self) -> [u64; 2] {
         [self.first.into(), self.second]
     }
 
-    /// The steps that follow staleness in its family.
+    /// The steps that follow the flags in its family.
     pub(crate) fn leading_steps(self) -> [Step; 2] {
         match self.flags & FAMILY_BITS {
             IS_EVPN => [Step::MacMobility, Step::LocalPref],
@@ -219,7 +230,7 @@ fn short_merits_keep_the_order_of_merits_and_ordinary_ones_lose_nothing() {
         for local_pref in [0, 1, 100, 65_534, 65_535, 65_536, 1 << 17, u32::MAX] {
             for case in 0..3 * 7 * 3 {
                 let (special, length) =
-                    (case as u64 % 3, [0, 1, 2, 3, 254, 255, 999][case / 3 % 7]);
+                    (case as u64 % 3, [0, 1, 2, 3, 126, 127, 999][case / 3 % 7]);
                 let origin = [Origin::Igp, Origin::Egp, Origin::Incomplete][case / 21];
                 let mut attrs = Attributes::default();
                 (attrs.local_pref, attrs.origin) = (Some(local_pref), origin);
@@ -231,6 +242,7 @@ fn short_merits_keep_the_order_of_merits_and_ordinary_ones_lose_nothing() {
                 let marks = Marks {
                     heeds_accept_own: true,
                     is_stale: length == 1,
+                    has_internal_as: length == 3,
                 };
                 let mut merit =
                     Merit::new(family, (&attrs, marks), length, 0).if_unreachable(length == 2);
@@ -238,7 +250,7 @@ fn short_merits_keep_the_order_of_merits_and_ordinary_ones_lose_nothing() {
                     merit.second = [0, u64::MAX - 1][special as usize - 1];
                 }
                 let fits = local_pref < 65_535
-                    && length < 255
+                    && length < 127
                     && (special == 0 || family == Family::Vpnv4);
                 assert_eq!(merit.short().whole(), fits.then_some(merit));
                 all.push(merit);

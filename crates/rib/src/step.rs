@@ -12,6 +12,8 @@ pub enum Step {
     Unreachable,
     /// It has LLGR_STALE, and another does not.
     LongLivedStale,
+    /// It came with the `local_as` of an iBGP group, and another did not.
+    InternalAs,
     /// Another EVPN path is a default gateway's, is static, or has a higher sequence number.
     MacMobility,
     /// Another has a higher LOCAL_PREF.
@@ -45,6 +47,7 @@ impl fmt::Display for Step {
         f.pad(match self {
             Step::Unreachable => "no route to its next hop",
             Step::LongLivedStale => "long-lived stale",
+            Step::InternalAs => "a loop for iBGP peers in `local_as`",
             Step::MacMobility => "lower MAC mobility",
             Step::LocalPref => "lower LOCAL_PREF",
             Step::AcceptOwn => "no ACCEPT_OWN",

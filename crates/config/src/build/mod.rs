@@ -89,6 +89,12 @@ pub(crate) fn config(
         steering,
         nodes,
         reflector_ids: own_ids.chain([router.cluster_id]).collect(),
+        internal_asns: (peers
+            .values()
+            .filter(|it| it.group.role != crate::Role::Ebgp))
+        .flat_map(|it| it.group.local_as.in_open)
+        .filter(|&asn| asn != router.asn)
+        .collect(),
         locations: location::locations(&file.igp, &parts.groups, age)?,
         tracked: location::tracked(&file.igp)?,
         rpki: file.rpki.as_ref().map(crate::Rpki::of).transpose()?,

@@ -371,3 +371,22 @@ fn the_stale_mark_outlasts_a_filter_that_discards_communities() {
     owner.settle();
     assert!(owner.best(to).unwrap().1.is_stale());
 }
+
+/// Bug 3186.
+#[test]
+fn a_path_with_the_as_of_ibgp_peers_is_the_last_resort() {
+    let acquired = "[group.acquired]\nrole = 'client'\nlocal_as = 64999\n\
+        [[peer]]\naddress = '192.0.2.0/24'\ngroup = 'acquired'";
+    let (mut owner, to) = (Owner::with(acquired), prefix("20.0.0.0/24"));
+    let mut best_after = |host, path: &[u32], local_pref| {
+        let mut attrs = through(path);
+        attrs.local_pref = Some(local_pref);
+        owner.send(&source(Role::Client, host), to, Some(&attrs));
+        owner.settle();
+        owner.best(to).unwrap().0
+    };
+    let address = |host| source(Role::Client, host).address;
+    assert_eq!(best_after(1, &[64999], 200), address(1));
+    assert_eq!(best_after(2, &[64500, 64999], 300), address(2));
+    assert_eq!(best_after(3, &[64500, 64501, 64502], 0), address(3));
+}
