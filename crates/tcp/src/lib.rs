@@ -34,7 +34,7 @@ mod state;
 mod timing;
 mod wake;
 
-pub use budget::{Budget, SendQueues};
+pub use budget::{Budget, Rank, SendQueues};
 pub use connection::Connection;
 pub use cookie::{CookieKey, TagKey};
 pub use rough::RoughPosition;

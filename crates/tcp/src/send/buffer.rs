@@ -53,9 +53,7 @@ impl Buffer {
     pub(super) fn slices(&self, range: Range<u64>) -> (SmallVec<[Bytes; 4]>, u64) {
         let mut slices = SmallVec::new();
         let mut at = range.start;
-        let first = self
-            .pieces
-            .partition_point(|(start, bytes)| start + bytes.len() as u64 <= at);
+        let first = self.first_from(at);
         for (start, bytes) in self.pieces.range(first..).take(Transmit::MAX_PIECES) {
             if at >= range.end {
                 break;
@@ -65,6 +63,16 @@ impl Buffer {
             at = end;
         }
         (slices, at)
+    }
+
+    /// The piece that covers `offset`, and where that lies in it.
+    pub(super) fn piece_at(&self, offset: u64) -> Option<(&[u8], usize)> {
+        let (start, bytes) = self.pieces.get(self.first_from(offset))?;
+        Some((bytes, offset.checked_sub(*start)? as usize))
+    }
+
+    fn first_from(&self, offset: u64) -> usize {
+        (self.pieces).partition_point(|(start, bytes)| start + bytes.len() as u64 <= offset)
     }
 
     /// The byte at `offset`, if we still know it.

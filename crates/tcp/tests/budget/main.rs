@@ -5,6 +5,7 @@
 mod busy;
 mod declared;
 mod far;
+mod overdue;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -255,7 +256,7 @@ impl World {
         let ours = all.filter_map(|(number, it)| is_ours(&number).then_some(&mut it.ours));
         self.budgets[thread].survey(ours, now);
         let mut order: Vec<_> = (0..CLIENTS).filter(is_ours).collect();
-        order.sort_by_key(|&client| self.clients[client].ours.recent_bytes());
+        order.sort_by_key(|&client| self.clients[client].ours.rank());
         for client in order {
             let (ours, mut frames) = (&mut self.clients[client].ours, Vec::new());
             self.budgets[thread].serve(ours, 128 << 10, now, |it| frames.push(it));

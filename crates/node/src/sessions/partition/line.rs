@@ -5,12 +5,13 @@
 //!
 //! Nor can thousands send their tables evenly. Each would wait so long between two turns that TCP began every
 //! turn in slow start. So one with much to send keeps its turn for a while, and the next is called when there is room.
-//! Ticks still visit those in the line, so that the budget can let each send what its peer's hold timer needs.
+//! Ticks still visit those in the line, so that one with an overdue message goes to its head.
 
 use std::collections::BTreeSet;
 
 use cluster::SlotId;
 use rib::SessionId;
+use tcp::Rank;
 
 use super::Slots;
 use crate::messages::IDLE_BYTES;
@@ -23,15 +24,17 @@ const BYTES_PER_CALL: u64 = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Line {
-    /// Those with little to send, by what they had lately sent, and those with much, in the order in which they came.
-    waiting: [BTreeSet<(u64, SlotId, SessionId)>; 2],
+    /// Those with little to send, and those with an overdue message.
+    ranked: BTreeSet<(Rank, SlotId, SessionId)>,
+    /// Those with much, in the order in which they came.
+    queued: BTreeSet<(u64, SlotId, SessionId)>,
     /// In the last step, one that had been called could not send all that its TCP allowed.
     pub(super) is_saturated: bool,
 }
 
 impl Line {
     pub(super) fn len(&self) -> usize {
-        self.waiting.iter().map(BTreeSet::len).sum()
+        self.ranked.len() + self.queued.len()
     }
 
     /// Whether so many further sessions that wait are to join it.
@@ -41,16 +44,17 @@ impl Line {
 
     /// Takes a session out for a visit. Returns its place, if it was waiting to send much.
     pub(super) fn take(&mut self, slot: SlotId, session: &mut Session) -> Option<u64> {
+        let id = session.replica.id;
         let place = match session.transport.standing {
             Standing::Free | Standing::Called { .. } => return None,
             Standing::Visited { place } => place,
-            Standing::InLine {
-                is_bulk,
-                key,
-                place,
-            } => {
-                self.waiting[usize::from(is_bulk)].remove(&(key, slot, session.replica.id));
+            Standing::Ranked { rank, place } => {
+                self.ranked.remove(&(rank, slot, id));
                 place
+            }
+            Standing::Queued { place } => {
+                self.queued.remove(&(place, slot, id));
+                Some(place)
             }
         };
         session.transport.standing = Standing::Free;
@@ -59,13 +63,9 @@ impl Line {
 
     /// Leaves a session to a later step, as this one has sent enough.
     pub(super) fn postpone(&mut self, slot: SlotId, session: &mut Session, place: Option<u64>) {
-        let key = session.transport.tcp.recent_bytes();
-        session.transport.standing = Standing::InLine {
-            is_bulk: false,
-            key,
-            place,
-        };
-        self.waiting[0].insert((key, slot, session.replica.id));
+        let rank = session.transport.tcp.rank();
+        session.transport.standing = Standing::Ranked { rank, place };
+        self.ranked.insert((rank, slot, session.replica.id));
     }
 
     /// Adds a session that could send more, unless it has been called. `place` is what [`Self::take`] returned.
@@ -76,40 +76,37 @@ impl Line {
             self.is_saturated = true;
             return;
         }
-        let is_bulk = transport.tcp.unsent() > IDLE_BYTES;
-        let queue = &mut self.waiting[usize::from(is_bulk)];
-        let key = match is_bulk {
-            true => place.unwrap_or_else(|| queue.last().map_or(0, |it| it.0 + 1)),
-            false => transport.tcp.recent_bytes(),
-        };
-        transport.standing = Standing::InLine {
-            is_bulk,
-            key,
-            place: is_bulk.then_some(key),
-        };
-        queue.insert((key, slot, session.replica.id));
+        let place = (transport.tcp.unsent() > IDLE_BYTES)
+            .then(|| place.unwrap_or_else(|| self.queued.last().map_or(0, |it| it.0 + 1)));
+        match (place, transport.tcp.rank()) {
+            (Some(place), Rank::RecentBytes(_)) => {
+                transport.standing = Standing::Queued { place };
+                self.queued.insert((place, slot, session.replica.id));
+            }
+            _ => self.postpone(slot, session, place),
+        }
     }
 }
 
 impl Slots {
     /// Makes the head of the line ready.
     pub(super) fn call_from_line(&mut self) {
-        let has_room = !std::mem::take(&mut self.line.is_saturated);
-        for (is_bulk, count) in [
-            (false, SMALL_PER_STEP),
-            (true, BULK_PER_STEP * usize::from(has_room)),
-        ] {
-            let queue = &mut self.line.waiting[usize::from(is_bulk)];
-            for (_, slot, id) in std::iter::from_fn(|| queue.pop_first()).take(count) {
-                let owner = self.owned.get_mut(slot);
-                if let Some(Session { transport, .. }) = owner.and_then(|it| it.sessions.by_id(id))
-                {
-                    let until = transport.tcp.acked() + BYTES_PER_CALL.min(transport.tcp.unsent());
-                    transport.standing = match transport.standing {
-                        Standing::InLine { place, .. } if !is_bulk => Standing::Visited { place },
-                        _ => Standing::Called { until },
-                    };
-                }
+        let Line {
+            ranked,
+            queued,
+            is_saturated,
+        } = &mut self.line;
+        let bulk_count = BULK_PER_STEP * usize::from(!std::mem::take(is_saturated));
+        let ranked = std::iter::from_fn(|| ranked.pop_first().map(|(_, slot, id)| (slot, id)));
+        let queued = std::iter::from_fn(|| queued.pop_first().map(|(_, slot, id)| (slot, id)));
+        for (slot, id) in ranked.take(SMALL_PER_STEP).chain(queued.take(bulk_count)) {
+            let owner = self.owned.get_mut(slot);
+            if let Some(Session { transport, .. }) = owner.and_then(|it| it.sessions.by_id(id)) {
+                let until = transport.tcp.acked() + BYTES_PER_CALL.min(transport.tcp.unsent());
+                transport.standing = match transport.standing {
+                    Standing::Ranked { place, .. } => Standing::Visited { place },
+                    _ => Standing::Called { until },
+                };
             }
         }
     }

@@ -97,7 +97,7 @@ impl Slots {
                 }
             }
         }
-        senders.sort_by_cached_key(|(_, session, _)| session.transport.tcp.recent_bytes());
+        senders.sort_by_cached_key(|(_, session, _)| session.transport.tcp.rank());
         let turn =
             (BYTES_PER_TURN.end() / senders.len().max(1) as u64).max(*BYTES_PER_TURN.start());
         let mut bulk_left = BULK_BYTES_PER_STEP;
