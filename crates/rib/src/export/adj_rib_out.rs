@@ -3,7 +3,7 @@
 //! Every route has a position in its table. A peer holds *ranges* of positions, each as of one
 //! [`View`]. The table can say what any route was at an index that some range names, so the ranges
 //! stand for the peer's whole Adj-RIB-Out. A peer that keeps up has one range in each family.
-//! One that is behind may hold some scattered routes by a view of their own, [`Ahead`] of their ranges.
+//! One that is behind may hold some scattered routes by views of their own, [`Ahead`] of their ranges.
 
 use std::sync::Arc;
 
@@ -78,31 +78,87 @@ impl View {
     }
 }
 
+/// Views that cover all positions, each by its start. Neighbours differ.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Views(SmallVec<[(Position, View); 1]>);
+
+impl Views {
+    pub(super) fn of_all(view: View) -> Views {
+        Views(smallvec![(Span::ALL.start, view)])
+    }
+
+    #[inline]
+    pub(super) fn only(&self) -> Option<View> {
+        (self.0.len() == 1).then(|| self.0[0].1)
+    }
+
+    fn at(&self, position: Position) -> View {
+        self.0[self.find(position)].1
+    }
+
+    /// The parts that lie in `span`, in order.
+    pub(super) fn within(&self, span: Span) -> impl Iterator<Item = (Span, View)> {
+        (self.find(span.start)..self.0.len()).map_while(move |n| {
+            let (start, view) = self.0[n];
+            let end = self.0.get(n + 1).map_or(Span::ALL.end, |next| next.0);
+            Some((Span::new(start, end).within(span)?, view))
+        })
+    }
+
+    pub(super) fn set(&mut self, span: Span, view: View) {
+        let after = (span.end < Span::ALL.end).then(|| (span.end, self.at(span.end)));
+        let first = self.0.partition_point(|it| it.0 < span.start);
+        let last = self.0.partition_point(|it| it.0 <= span.end);
+        let is_new = first == 0 || self.0[first - 1].1 != view;
+        let inserted = is_new.then_some((span.start, view)).into_iter();
+        self.0.drain(first..last);
+        (self.0).insert_many(first, inserted.chain(after.filter(|it| it.1 != view)));
+    }
+
+    fn update(&mut self, change: impl Fn(View) -> View) {
+        self.0.iter_mut().for_each(|it| it.1 = change(it.1));
+        self.0.dedup_by_key(|it| it.1);
+    }
+
+    /// Keeps only the views of some positions, which are in order and not empty.
+    fn keep_for(&mut self, positions: &[Position]) {
+        let used = (self.within(Span::ALL)).filter(|part| !inside(positions, part.0).is_empty());
+        self.0 = used.map(|(span, view)| (span.start, view)).collect();
+        self.0.dedup_by_key(|it| it.1);
+        self.0[0].0 = Span::ALL.start;
+    }
+
+    fn find(&self, position: Position) -> usize {
+        self.0.partition_point(|it| it.0 <= position) - 1
+    }
+}
+
 /// The routes that have overtaken a backlog (`running_ahead`). The views of their ranges do not apply to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Ahead {
-    pub(super) view: View,
+    /// They have one, unless their changes were too much for one pull. Each has some of the positions.
+    pub(super) views: Views,
     /// In order, and not empty. None is urgent.
     pub(super) positions: Arc<[Position]>,
     /// No change up to here is left to join them. No answer rests on this.
     pub(super) examined: LogIndex,
 }
 
-/// Ranges that cover all positions, each by its start. Neighbours have different views.
+/// Ranges that cover all positions, and the routes that are [`Ahead`] of them.
 ///
-/// The routes that are [`Ahead`] count as one more range, except in the methods that take or give positions.
+/// Each view of those counts as one more range, except in the methods that take or give positions.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Ranges(SmallVec<[(Position, View); 1]>, Option<Box<Ahead>>);
+pub(super) struct Ranges(Views, Option<Box<Ahead>>);
 
 impl Default for Ranges {
     fn default() -> Ranges {
-        Ranges(smallvec![(Span::ALL.start, View::default())], None)
+        Ranges(Views::of_all(View::default()), None)
     }
 }
 
 impl Ranges {
     pub(super) fn len(&self) -> usize {
-        self.0.len() + usize::from(self.1.is_some())
+        self.0.0.len() + self.ahead().map_or(0, |ahead| ahead.views.0.len())
     }
 
     #[inline]
@@ -115,8 +171,16 @@ impl Ranges {
         self.ahead().map_or(&[], |ahead| &ahead.positions)
     }
 
+    /// The views of the routes that are ahead, each with a span that has those routes.
+    pub(super) fn parts_ahead(&self) -> impl Iterator<Item = (Span, View)> {
+        (self.ahead().into_iter()).flat_map(|ahead| ahead.views.within(Span::ALL))
+    }
+
     pub(super) fn set_ahead(&mut self, ahead: Option<Ahead>) {
-        self.1 = (ahead.filter(|ahead| !ahead.positions.is_empty())).map(Box::new);
+        self.1 = (ahead.filter(|ahead| !ahead.positions.is_empty())).map(|mut ahead| {
+            ahead.views.keep_for(&ahead.positions);
+            Box::new(ahead)
+        });
     }
 
     /// Gives the routes that are ahead back to those of their ranges that have come to the same view.
@@ -126,13 +190,15 @@ impl Ranges {
             return;
         };
         let has_some = |span| !inside(&ahead.positions, span).is_empty();
-        if self.having(ahead.view, Span::ALL).any(has_some) {
-            let others = self.within(Span::ALL).filter(|range| range.1 != ahead.view);
+        if (self.parts_ahead()).any(|(part, view)| self.having(view, part).any(has_some)) {
+            let others = self
+                .parts_ahead()
+                .flat_map(|(part, view)| self.within(part).filter(move |range| range.1 != view));
             let kept = Vec::from_iter(others.map(|(span, _)| inside(&ahead.positions, span)));
-            let positions = kept.concat().into();
             self.set_ahead(Some(Ahead {
-                positions,
-                ..*ahead
+                views: ahead.views.clone(),
+                positions: kept.concat().into(),
+                examined: ahead.examined,
             }));
         }
     }
@@ -140,11 +206,12 @@ impl Ranges {
     /// The view of all positions, if they have the same.
     #[inline]
     pub(super) fn only(&self) -> Option<View> {
-        (self.len() == 1).then(|| self.0[0].1)
+        self.0.only().filter(|_| self.1.is_none())
     }
 
     pub(super) fn views(&self) -> impl Iterator<Item = View> {
-        (self.0.iter().map(|&(_, view)| view)).chain(self.ahead().map(|ahead| ahead.view))
+        let ahead = self.ahead().map_or(&[][..], |ahead| &ahead.views.0);
+        self.0.0.iter().chain(ahead).map(|&(_, view)| view)
     }
 
     pub(super) fn newest(&self) -> LogIndex {
@@ -158,16 +225,12 @@ impl Ranges {
     }
 
     pub(super) fn at(&self, position: Position) -> View {
-        self.0[self.find(position)].1
+        self.0.at(position)
     }
 
     /// The parts of ranges that lie in `span`, in order.
     pub(super) fn within(&self, span: Span) -> impl Iterator<Item = (Span, View)> {
-        (self.find(span.start)..self.0.len()).map_while(move |n| {
-            let (start, view) = self.0[n];
-            let end = self.0.get(n + 1).map_or(Span::ALL.end, |next| next.0);
-            Some((Span::new(start, end).within(span)?, view))
-        })
+        self.0.within(span)
     }
 
     /// Those of them that have this view.
@@ -177,26 +240,15 @@ impl Ranges {
 
     /// Gives all of `span` one view.
     pub(super) fn set(&mut self, span: Span, view: View) {
-        let after = (span.end < Span::ALL.end).then(|| (span.end, self.at(span.end)));
-        let first = self.0.partition_point(|it| it.0 < span.start);
-        let last = self.0.partition_point(|it| it.0 <= span.end);
-        let is_new = first == 0 || self.0[first - 1].1 != view;
-        let inserted = is_new.then_some((span.start, view)).into_iter();
-        self.0.drain(first..last);
-        (self.0).insert_many(first, inserted.chain(after.filter(|it| it.1 != view)));
+        self.0.set(span, view);
     }
 
     /// Changes each view, which may make neighbours equal.
     pub(super) fn update(&mut self, change: impl Fn(View) -> View) {
-        self.0.iter_mut().for_each(|it| it.1 = change(it.1));
-        self.0.dedup_by_key(|it| it.1);
+        self.0.update(&change);
         if let Some(ahead) = &mut self.1 {
-            ahead.view = change(ahead.view);
+            ahead.views.update(change);
         }
-    }
-
-    fn find(&self, position: Position) -> usize {
-        self.0.partition_point(|it| it.0 <= position) - 1
     }
 }
 
@@ -294,26 +346,27 @@ impl TableAdjRibOut {
         }
     }
 
-    /// Gives the routes that are ahead a later view. Those that are `left` keep theirs, each as a range.
-    pub(super) fn advance_ahead(&mut self, to: View, left: &[Position]) {
+    /// Gives the routes that are ahead in a span a later view. Those that are `left` keep theirs, each as a range.
+    pub(super) fn advance_ahead(&mut self, span: Span, to: View, left: &[Position]) {
         let (newest, ahead) = (self.newest(), self.ranges.ahead().cloned());
         let mut ahead = ahead.expect("some routes are ahead");
         for &position in left {
-            (self.ranges).set(Span::new(position, position + 1), ahead.view);
+            (self.ranges).set(Span::new(position, position + 1), ahead.views.at(position));
         }
         if !left.is_empty() {
             let sent =
                 (ahead.positions.iter()).filter(|position| left.binary_search(position).is_err());
             ahead.positions = sent.copied().collect();
         }
-        self.ranges.set_ahead(Some(Ahead { view: to, ..ahead }));
+        ahead.views.set(span, to);
+        self.ranges.set_ahead(Some(ahead));
         self.keep_newest(newest);
     }
 
     /// Adds routes that have been brought to the view of those that are ahead already.
     pub(super) fn add_ahead(&mut self, mut sent: Vec<Position>, view: View, examined: LogIndex) {
         let (newest, ahead) = (self.newest(), self.ranges.ahead());
-        assert!(ahead.is_none_or(|ahead| ahead.view == view));
+        assert!(ahead.is_none_or(|ahead| ahead.views.only() == Some(view)));
         let positions = match ahead {
             None if sent.is_empty() => return,
             Some(ahead) if sent.is_empty() => Arc::clone(&ahead.positions),
@@ -325,7 +378,7 @@ impl TableAdjRibOut {
             }
         };
         self.ranges.set_ahead(Some(Ahead {
-            view,
+            views: Views::of_all(view),
             positions,
             examined,
         }));
@@ -340,7 +393,7 @@ impl TableAdjRibOut {
         };
     }
 
-    /// The routes that are ahead pin the whole table, as peers with the same view then have one pin.
+    /// Each view of the routes that are ahead pins the whole table, as peers with the same view then have one pin.
     /// A range also pins the index from which it defers withdrawals, and the later ones at which other ranges wait for it.
     pub(super) fn pins(&self) -> impl Iterator<Item = Pin> {
         let mut targets = SmallVec::<[LogIndex; 2]>::new();
@@ -349,8 +402,11 @@ impl TableAdjRibOut {
                 targets.push(view.index);
             }
         }
+        let mut ahead = SmallVec::<[View; 1]>::from_iter(self.ranges.parts_ahead().map(|it| it.1));
+        ahead.sort_unstable();
+        ahead.dedup_by_key(|view| view.index);
         let (family, ranges) = (self.family, self.ranges.within(Span::ALL));
-        let ranges = ranges.chain(self.ranges.ahead().map(|ahead| (Span::ALL, ahead.view)));
+        let ranges = ranges.chain(ahead.into_iter().map(|view| (Span::ALL, view)));
         (ranges.filter(|(_, view)| !view.is_empty())).flat_map(move |(span, view)| {
             let mut indexes = targets.clone();
             indexes.retain(|target| *target > view.index);

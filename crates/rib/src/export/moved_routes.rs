@@ -52,7 +52,7 @@ impl Pull<'_> {
     ) -> Option<Vec<Verdict>> {
         let mut parcels = Vec::new();
         let ranges = &lane.adj_rib_out.ranges;
-        let ahead = (ranges.ahead()).map(|ahead| ((Span::ALL, ahead.view), Some(&ahead.positions)));
+        let ahead = (ranges.parts_ahead()).map(|part| (part, Some(ranges.positions_ahead())));
         let each = ranges.within(Span::ALL).map(|range| (range, None));
         for ((span, view), only) in each.chain(ahead) {
             if view.is_empty() || !lane.source.has_moves(span, after) {

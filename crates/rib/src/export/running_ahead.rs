@@ -4,6 +4,9 @@
 //! its standbys one pin. Every step of a range leaves them out, and is shared by the peers that have the same ones there.
 //! A position leaves the list when its range has come to the same view.
 //!
+//! New rules or a burst can change all of them at once. No pull gives a peer more than its share of memory (I9), so the list
+//! is then a backlog of its own: each pull brings a part of it to the present, the oldest first.
+//!
 //! The list is journalled like the ranges, so nodes need not agree on which changes were few.
 //! Families with route targets have filters and an order of withdrawals, which only ranges keep. Their changes go by `overtaking`.
 
@@ -12,57 +15,70 @@ use std::{slice, sync::Arc};
 use ids::LogIndex;
 
 use super::{
-    adj_rib_out::{Ahead, View},
+    adj_rib_out::View,
     cache::{Takers, Verdict},
+    picked::inside,
     pull::{Lane, Pull},
     source::Scope,
     steps::Work,
 };
-use crate::{
-    Position, Span,
-    limits::{ONE_STEP_BYTES, SHORT_STEP_BYTES},
-    position::Bucket,
-};
+use crate::{Position, Span, limits::SHORT_STEP_BYTES, position::Bucket};
 
 /// A peer has one position ahead for so many bytes of its share of memory, so its list takes a quarter as much as an offer (I9).
 const SHARE_BYTES_PER_POSITION: usize = 32;
-/// Sending them all again may take so many times that share. Routes beyond that become ordinary ranges.
-const MOST_SHARES: usize = 8;
-/// No route joins the list once a lane's small changes have taken so many times the room of an offer. Each pull sends all
-/// changes of the listed routes, so the list of a peer that is slower than the changes must stop growing.
+/// A pull takes no further step of the list after one in so many bytes of that share, and cuts each step at as much.
+const STEPS_IN_A_SHARE: usize = 4;
+/// No route joins the list once a lane's small changes have taken so many times the room of an offer, so the list of a
+/// peer that is slower than the changes stops growing.
 const MOST_OFFERS: usize = 4;
 /// That room is checked after so many routes at most, as one bucket may have thousands with long attributes.
 const STEP_POSITIONS: usize = 64;
 
 impl Pull<'_> {
-    /// Brings the routes that are ahead to the present, if the table is calm or their turn has come.
+    /// Brings the routes that are ahead to the present as far as there is room, if the table is calm or their turn has come.
     /// Returns false if the whole pull had better wait for the exporter's next step.
     pub(super) fn update_ahead(&mut self, lane: &mut Lane<'_>) -> bool {
         let ranges = &lane.adj_rib_out.ranges;
-        let Some(ahead) = ranges.ahead().filter(|ahead| ahead.view != lane.now) else {
+        let mut parts = Vec::from_iter(ranges.parts_ahead().filter(|part| part.1 != lane.now));
+        parts.sort_unstable_by_key(|&(span, view)| (view.turn(), view, span.start));
+        let Some((ahead, &(_, oldest))) = ranges.ahead().zip(parts.first()) else {
             return true;
         };
-        let is_oldest = ranges.views().all(|view| view.turn() >= ahead.view.turn());
-        let is_due = is_oldest || ahead.view.rules != lane.now.rules || self.is_calm(lane);
+        let is_oldest = ranges.views().all(|view| view.turn() >= oldest.turn());
+        let is_due = is_oldest || oldest.rules != lane.now.rules || self.is_calm(lane);
         let others_end = self
             .end_of_longer_lists(lane)
             .filter(|_| !self.is_calm(lane));
         if !is_due && others_end.is_none() {
             return true;
         }
-        if !self.steps.may_spend(Work::Urgent) {
-            self.tally.is_cut_short = true;
-            return self.tally.has_stepped;
+        let listed = Arc::clone(&ahead.positions);
+        let most_bytes = self.tally.sent_bytes + self.room_ahead();
+        for (span, view) in parts {
+            let positions = inside(&listed, span);
+            let Sent { count, left } = self.send_positions(lane, view, positions, most_bytes);
+            let end = positions.get(count).copied().unwrap_or(span.end);
+            if count > 0 {
+                (lane.adj_rib_out).advance_ahead(Span::new(span.start, end), lane.now, &left);
+            }
+            if end < span.end {
+                return self.tally.has_stepped;
+            }
         }
-        let (view, positions) = (ahead.view, Arc::clone(&ahead.positions));
-        let left = self.send_positions(lane, view, &positions);
-        lane.adj_rib_out.advance_ahead(lane.now, &left);
         if let Some(until) = others_end {
             let (due, _) = (self.changes_in_backlog(lane, until, until)).unwrap_or_default();
             let (sent, _) = self.send_changes(lane, due, self.tally.sent_bytes);
             lane.adj_rib_out.add_ahead(sent, lane.now, until);
         }
         true
+    }
+
+    fn room_to_join(&self) -> usize {
+        (self.pace.room_bytes.max(SHORT_STEP_BYTES / 2)).saturating_mul(MOST_OFFERS)
+    }
+
+    fn room_ahead(&self) -> usize {
+        (self.share_bytes / STEPS_IN_A_SHARE).clamp(1, self.room_to_join())
     }
 
     /// The index up to which other peers' changes have run ahead, if that is further than this one's. When a table
@@ -92,8 +108,7 @@ impl Pull<'_> {
         due.sort_unstable();
         due.dedup_by_key(|change| change.position);
         let (mut sent, mut examined) = (Vec::new(), lane.now.index);
-        let room_bytes =
-            (self.pace.room_bytes.max(SHORT_STEP_BYTES / 2)).saturating_mul(MOST_OFFERS);
+        let room_bytes = self.room_to_join();
         // The routes of a bucket share UPDATEs, and other peers that have the same view there share the step.
         let buckets = due.chunk_by(Change::shares_step_with);
         for changes in buckets.flat_map(|bucket| bucket.chunks(STEP_POSITIONS)) {
@@ -105,10 +120,12 @@ impl Pull<'_> {
                 continue;
             }
             let positions = Vec::from_iter(changes.iter().map(|change| change.position));
-            let left = self.send_positions(lane, changes[0].view, &positions);
-            sent.extend(
-                (positions.iter()).filter(|position| left.binary_search(position).is_err()),
-            );
+            let most_bytes = self.tally.sent_bytes + self.room_ahead();
+            let Sent { count, left } =
+                self.send_positions(lane, changes[0].view, &positions, most_bytes);
+            let done = positions[..count].iter();
+            sent.extend(done.filter(|position| left.binary_search(position).is_err()));
+            examined = (changes[count..].iter().map(Change::before)).fold(examined, Ord::min);
         }
         #[cfg(test)]
         if !sent.is_empty() {
@@ -128,7 +145,7 @@ impl Pull<'_> {
         // A quick peer soon comes to the rest of its first table.
         let is_overtaken = |view: View| view != lane.now && (self.pace.is_slow || !view.is_empty());
         let (listed, after) = match ranges.ahead() {
-            Some(Ahead { view, .. }) if *view != lane.now => return None,
+            Some(ahead) if ahead.views.only() != Some(lane.now) => return None,
             Some(ahead) => (&ahead.positions[..], ahead.examined),
             None if self.pace.is_slow && ranges.views().any(View::is_empty) => {
                 (&[][..], oldest.min(lane.served_since))
@@ -159,51 +176,67 @@ impl Pull<'_> {
         Some((due, lacking.next().map_or(until, |next| next.before())))
     }
 
-    /// Sends the difference between a view and the present for the routes at some positions, which are in order.
-    /// Returns those that keep the view, as their page has a quarantined path or they are too long.
+    /// Sends the difference between a view and the present for the routes at the first of some positions, which are in order.
+    /// It takes no step once the pull has `most_bytes`, or the exporter's work is used up.
     fn send_positions(
         &mut self,
         lane: &Lane<'_>,
         view: View,
-        mut rest: &[Position],
-    ) -> Vec<Position> {
-        let (past, mut left) = (self.past(lane, view), Vec::new());
-        let room_bytes = (self.share_bytes.saturating_mul(MOST_SHARES)).min(ONE_STEP_BYTES);
-        let most_bytes = self.tally.sent_bytes + room_bytes;
-        while let Some((&first, &last)) = rest.first().zip(rest.last()) {
-            let mut span = Span::new(first, last + 1);
+        positions: &[Position],
+        most_bytes: usize,
+    ) -> Sent {
+        let (past, mut sent) = (self.past(lane, view), Sent::default());
+        while let rest @ &[first, ..] = &positions[sent.count..] {
+            let all = Span::new(first, rest[rest.len() - 1] + 1);
+            let extent =
+                (lane.source).extent(all, view.index, past.scope, self.limits.step_changes);
+            let mut span = Span::new(first, extent.end);
             self.note_scan(lane, span);
-            let changed = (lane
-                .source
-                .extent(span, view.index, Scope::Changed, usize::MAX))
-            .changed;
-            if past.scope == Scope::Changed && changed <= view.index {
+            let mut is_sent = past.scope == Scope::Changed && extent.changed <= view.index;
+            if !is_sent && self.tally.sent_bytes >= most_bytes {
                 break;
             }
-            let is_sent = self.tally.sent_bytes < most_bytes
-                && loop {
-                    let kind = (past.scope, Takers::Unfiltered);
-                    let step = lane.step(&past, kind, slice::from_ref(&span), changed);
-                    let step = step.of_only(rest);
-                    match (self.steps.cached(&step))
-                        .or_else(|| self.steps.encode(&step, Work::Urgent))
-                    {
-                        Some(Verdict::Cut(at)) => span.end = at,
-                        verdict => break verdict.is_some_and(|verdict| self.send(&verdict, None)),
-                    }
-                };
-            let (done, later) = rest.split_at(rest.partition_point(|&at| at < span.end));
-            if !is_sent {
-                left.extend(done);
+            if !is_sent && !self.steps.may_spend(Work::Urgent) {
+                self.tally.is_cut_short = true;
+                break;
             }
-            rest = later;
+            while !is_sent {
+                let kind = (past.scope, Takers::Unfiltered);
+                let step = lane.step(&past, kind, slice::from_ref(&span), extent.changed);
+                let mut step = step.of_only(rest);
+                step.most_bytes = self.room_ahead();
+                match (self.steps.cached(&step)).or_else(|| self.steps.encode(&step, Work::Urgent))
+                {
+                    Some(Verdict::Cut(at)) => span.end = at,
+                    Some(verdict) if self.send(&verdict, None) => is_sent = true,
+                    _ => break,
+                }
+            }
+            let done = inside(rest, span);
+            sent.count += done.len();
+            sent.left.extend(done.iter().filter(|_| !is_sent));
         }
         #[cfg(test)]
-        if !left.is_empty() {
+        if !sent.left.is_empty() {
             self.steps.ways_taken.push("routes that cannot run ahead");
         }
-        left
+        #[cfg(test)]
+        if (1..positions.len()).contains(&sent.count) {
+            self.steps
+                .ways_taken
+                .push("routes ahead that take several pulls");
+        }
+        sent
     }
+}
+
+/// How far some positions have been brought to the present.
+#[derive(Default)]
+struct Sent {
+    /// So many have been dealt with.
+    count: usize,
+    /// Those of them that keep their view, as their page has a quarantined path.
+    left: Vec<Position>,
 }
 
 /// A change that a peer lacks, with the view of its range.

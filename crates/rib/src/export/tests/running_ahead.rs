@@ -147,3 +147,52 @@ fn a_very_slow_reader_takes_no_long_step_that_another_has_left_in_the_cache() {
     bench.pull(&mut slow, short);
     assert!((1..=SHORT_STEP_BYTES).contains(&slow.bytes()) && quick.bytes() > SHORT_STEP_BYTES);
 }
+
+/// Bug 3005.
+#[test]
+fn no_pull_gives_a_peer_more_than_its_share_when_all_routes_that_are_ahead_change() {
+    const SHARE_BYTES: usize = 32 * MOST_AHEAD;
+    let pace = Pace {
+        step_bytes: SHARE_BYTES,
+        ..ONE_STEP
+    };
+    let listed = |peer: &Peer| {
+        let table = peer.adj_rib_out.of(Family::Ipv4).unwrap();
+        table.ranges.positions_ahead().len()
+    };
+    let scattered = |turn: u32, med| {
+        (turn * 4..ROUTES).step_by(1000).map(move |n| {
+            let mut path = path(SOURCE, n / 4, med);
+            path.attrs.communities = (n..n + 20).collect();
+            (prefix(n), path)
+        })
+    };
+    for is_burst in [false, true] {
+        let (mut bench, [mut peer]) = a_table_behind();
+        for turn in 0..12 {
+            bench.decide(scattered(turn, 2));
+            bench.pull(&mut peer, pace);
+            bench.tidy(&[&peer]);
+        }
+        assert!(listed(&peer) > MOST_AHEAD / 2);
+        match is_burst {
+            true => bench.decide((0..12).flat_map(|turn| scattered(turn, 3))),
+            false => bench.configure(config("{ match.med = 2, then.med = 3 }", &[""])),
+        }
+        bench.confirm();
+        bench.tidy(&[&peer]);
+        let is_right = |peer: &Peer| {
+            let mut all = (0..12).flat_map(|turn| scattered(turn, 3));
+            all.all(|(name, _)| peer.med(name) == Some(3))
+        };
+        let most_bytes = (0..2000).map_while(|_| {
+            peer.take();
+            let is_done = is_right(&peer);
+            bench.pull(&mut peer, pace);
+            (!is_done).then(|| peer.bytes())
+        });
+        let most_bytes = most_bytes.max().unwrap();
+        assert!(most_bytes <= SHARE_BYTES, "{most_bytes} bytes");
+        assert!(is_right(&peer));
+    }
+}

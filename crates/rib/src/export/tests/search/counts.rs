@@ -25,11 +25,11 @@ impl Counts {
         let [Some(old), Some(new)] = both.map(|each| each.of(Family::Ipv4)) else {
             return;
         };
-        let Some(ahead) = old.ranges.ahead() else {
+        let Some((_, ahead)) = old.ranges.parts_ahead().next() else {
             return;
         };
         let (last_move, changed) = (node.table.tables.ipv4.last_move(), node.table.changed());
-        let has_new_rules = (new.ranges.views()).any(|view| view.rules > ahead.view.rules);
+        let has_new_rules = (new.ranges.views()).any(|view| view.rules > ahead.rules);
         let has_followed = node.exporter.oldest_given() < changed;
         let ways = [
             (is_taken_over, "takeovers with routes ahead"),
