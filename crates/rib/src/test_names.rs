@@ -1,5 +1,5 @@
 //! The tests name every route by a [`Prefix`]. One in `fd00::/16` stands for a VPN route: its next
-//! 16 bits are the route distinguisher, and the rest is the IPv4 prefix.
+//! 16 bits are the route distinguisher, and the rest is the IPv4 prefix. One in `fd01::/16` is the same in VPNv6.
 
 use bgp::{
     Family, Key, Nlri, Opaque, OpaqueKey, OpaquePayload, Prefix, Route, RouteBuffer, WireRoute,
@@ -8,18 +8,23 @@ use bgp::{
 
 use crate::{RouteWriter, ShardId};
 
-/// The name of an IPv4 prefix under a route distinguisher.
+/// The name of a prefix of up to 96 bits under a route distinguisher.
 pub(crate) fn vpn(rd: u16, prefix: Prefix) -> Prefix {
-    let bits = 0xfd00 << 112 | u128::from(rd) << 96 | prefix.bits() >> 32;
+    let lead = 0xfd00 + u128::from(prefix.family() == Family::Ipv6);
+    let bits = lead << 112 | u128::from(rd) << 96 | prefix.bits() >> 32;
     Prefix::from_bits(Family::Ipv6, bits, 32 + prefix.len()).unwrap()
 }
 
 fn vpn_key(name: Prefix) -> Option<OpaqueKey> {
-    (name.family() == Family::Ipv6 && name.bits() >> 112 == 0xfd00).then_some(())?;
-    let prefix = Prefix::from_bits(Family::Ipv4, name.bits() << 32, name.len() - 32)?;
+    let (inner, family) = match (name.family(), name.bits() >> 112) {
+        (Family::Ipv6, 0xfd00) => (Family::Ipv4, Family::Vpnv4),
+        (Family::Ipv6, 0xfd01) => (Family::Ipv6, Family::Vpnv6),
+        _ => return None,
+    };
+    let prefix = Prefix::from_bits(inner, name.bits() << 32, name.len() - 32)?;
     let mut bytes = u64::from((name.bits() >> 96) as u16).to_be_bytes().to_vec();
     prefix.write(&mut bytes);
-    OpaqueKey::new(Family::Vpnv4, &bytes)
+    OpaqueKey::new(family, &bytes)
 }
 
 pub(crate) fn key(name: Prefix) -> Key {

@@ -272,6 +272,16 @@ pub(super) enum Postponed {
     Decided(LogIndex),
 }
 
+/// What the `withdrawal_order` must know of a first table, whose ranges are each sent as of another index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum FirstTable {
+    None,
+    /// Some ranges have been sent nothing. The peer is due the replacements that have arrived after this index.
+    Begun(LogIndex),
+    /// All had been sent by this index. A route that moved meanwhile may have been missed in all its places.
+    Sent(LogIndex),
+}
+
 /// What a peer holds of one family.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct TableAdjRibOut {
@@ -283,6 +293,7 @@ pub(super) struct TableAdjRibOut {
     pub(super) skips: u64,
     pub(super) owed: Owed,
     pub(super) postponed: Postponed,
+    pub(super) first_table: FirstTable,
     pub(super) wants_refresh: bool,
 }
 
@@ -295,6 +306,7 @@ impl TableAdjRibOut {
             skips: 0,
             owed: Owed::EndOfRib,
             postponed: Postponed::None,
+            first_table: FirstTable::None,
             wants_refresh: false,
         }
     }

@@ -27,9 +27,11 @@ impl Pull<'_> {
     ) -> Option<bool> {
         self.tally.is_cut_short |= !allowed.may_encode;
         allowed.may_encode.then_some(())?;
-        if std::mem::replace(&mut self.tally.has_tried_one_step, true) {
+        let family = lane.adj_rib_out.family;
+        if self.tally.tried_one_step.contains(family) {
             return Some(false);
         }
+        self.tally.tried_one_step.insert(family);
         self.note_scan(lane, Span::ALL);
         let Some(pages) = lane.changed_pages() else {
             return Some(false);

@@ -186,7 +186,7 @@ impl Pull<'_> {
         most_bytes: usize,
     ) -> Sent {
         let (past, mut sent) = (self.past(lane, view), Sent::default());
-        while let rest @ &[first, ..] = &positions[sent.count..] {
+        'positions: while let rest @ &[first, ..] = &positions[sent.count..] {
             let all = Span::new(first, rest[rest.len() - 1] + 1);
             let extent =
                 (lane.source).extent(all, view.index, past.scope, self.limits.step_changes);
@@ -205,11 +205,15 @@ impl Pull<'_> {
                 let step = lane.step(&past, kind, slice::from_ref(&span), extent.changed);
                 let mut step = step.of_only(rest);
                 step.most_bytes = self.room_ahead();
-                match (self.steps.cached(&step)).or_else(|| self.steps.encode(&step, Work::Urgent))
-                {
+                let cached = self.steps.cached(&step);
+                match cached.or_else(|| self.steps.encode(&step, Work::Urgent)) {
                     Some(Verdict::Cut(at)) => span.end = at,
                     Some(verdict) if self.send(&verdict, None) => is_sent = true,
-                    _ => break,
+                    Some(_) => break,
+                    None => {
+                        self.tally.is_cut_short = true;
+                        break 'positions;
+                    }
                 }
             }
             let done = inside(rest, span);

@@ -15,6 +15,7 @@
 //! reveal or edit a route that was gone when it came into force. If it might do so, all changed pages go to the present in `one_step`.
 //!
 //! A range that has been sent nothing goes to the present. So no round begins until a first table is complete.
+//! End-of-RIB withdraws all that a restarting peer was not sent again, so it waits for that round as other withdrawals do.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -22,7 +23,7 @@ use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
-    adj_rib_out::{Owed, RulesId, View},
+    adj_rib_out::{FirstTable, Owed, RulesId, View},
     cache::Verdict,
     pull::{Allowed, Lane, Past, Pull},
     source::{Extent, Scope},
@@ -109,7 +110,40 @@ impl Lane<'_> {
         replaced > LogIndex(0)
             && self.adj_rib_out.skips == 0
             && (replaced > self.adj_rib_out.ranges.oldest()
-                || replaced > self.served_since && self.is_in_first_table())
+                || matches!(self.adj_rib_out.first_table, FirstTable::Begun(at) if replaced > at))
+    }
+
+    /// Call it before a lane's steps, and after them.
+    #[inline]
+    pub(super) fn review_first_table(&mut self) {
+        if !self.adj_rib_out.family.is_constrained() {
+            return;
+        }
+        let is_owed = self.adj_rib_out.owed == Owed::EndOfRib;
+        self.adj_rib_out.first_table = match self.adj_rib_out.first_table {
+            _ if self.has_nothing_by(self.now) => FirstTable::None,
+            begun @ FirstTable::Begun(_) if self.is_in_first_table() => begun,
+            _ if self.is_in_first_table() => {
+                FirstTable::Begun(self.served_since.min(self.now.index))
+            }
+            FirstTable::Begun(_) if is_owed => FirstTable::Sent(self.now.index),
+            FirstTable::Begun(_) => FirstTable::None,
+            other => other,
+        };
+        if let FirstTable::Sent(at) = self.adj_rib_out.first_table
+            && (!self.may_lack_replacement() || self.has_all_routes_since(at))
+        {
+            self.adj_rib_out.first_table = FirstTable::None;
+        }
+    }
+
+    /// Whether the peer has all routes of some index from this one on. A range that defers withdrawals from an earlier
+    /// index has only those of its target.
+    fn has_all_routes_since(&self, index: LogIndex) -> bool {
+        let ranges = &self.adj_rib_out.ranges;
+        let oldest = ranges.oldest();
+        let lacks_some = |view: View| view.complete_at() < index && view.waits_for(oldest);
+        oldest >= index && !ranges.views().any(lacks_some)
     }
 
     fn under_present_rules(&self, view: View) -> View {

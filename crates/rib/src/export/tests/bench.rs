@@ -161,7 +161,10 @@ impl Peer {
                     let names = self.routes.keys().copied();
                     (self.stale).extend(names.filter(|it| names::family(it.0) == *family));
                 }
-                Event::EndRefresh(_) => assert!(self.stale.is_empty(), "an early marker"),
+                Event::EndRefresh(family) => {
+                    let is_left = |it: &(Prefix, u32)| names::family(it.0) == *family;
+                    assert!(!self.stale.iter().any(is_left), "an early marker");
+                }
                 Event::EndOfRib(_) => {}
             }
         }
