@@ -21,7 +21,7 @@ Each change leaves a hash of every key with its earlier value, and of every entr
 A file *undoes* a change if its own difference has such a hash the other way round. It answers for the changes since it last equalled the running configuration.
 The cluster knows that moment by the file's path, and the note beside the file knows it too, so either may be lost.
 
-- A third value is the author's own choice, and passes after `diff`. So do two edits of one short array, such as `families`.
+- A third value is the author's own choice, and passes after `diff`. An array counts entry by entry.
 - One's own rollback or `node remove`, and the timer's rollback, protect nothing: applying the mended file again is the usual next step. Those of another account do.
 - A text that a program sends without naming a file is foreign to every file. A command that adds a peer should use that origin, `Origin::Api`.
 - Marks are part of the history, so a new leader, a cold start, a backup and a hand-over have them. Only their order counts, as version numbers are used again. A note from after a backup names no known edit, and so excuses none.
@@ -31,7 +31,7 @@ The cluster knows that moment by the file's path, and the note beside the file k
 ## Disabled peers
 
 The history lists the peers that the command disabled, and each file or earlier version gets those added, even with `--force`. They stay in `disabled_peers`, so the nodes, a backup and 4833e38c need nothing new.
-A peer that a file has disabled is still that file's to enable. In an older history, the comments of the kept versions tell which is which.
+A peer that a file has disabled is still that file's to enable. [One model](one-model-of-orders.md) has since replaced this.
 
 Releasing a peer once some file lists it was the first idea. But a job that applies what `config show` prints would release it for all other files.
 

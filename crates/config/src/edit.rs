@@ -184,17 +184,6 @@ impl Config {
         self.edit_disabled_peers(|peers| peers.insert(peer, message.to_owned()))
     }
 
-    /// This configuration with these `peers` disabled as they are in `other`, also those that it does not configure.
-    pub fn with_peers_disabled_as_in(
-        &self,
-        other: &Config,
-        peers: &[IpAddr],
-    ) -> Result<Config, Error> {
-        let mut kept = other.router.disabled_peers.clone();
-        kept.retain(|peer, _| peers.contains(peer));
-        self.edit_disabled_peers(|peers| peers.append(&mut kept))
-    }
-
     /// This configuration with `peer` let up again.
     pub fn with_peer_enabled(&self, peer: IpAddr) -> Result<Config, Error> {
         self.edit_disabled_peers(|peers| peers.remove(&peer))
@@ -206,21 +195,10 @@ impl Config {
     ) -> Result<Config, Error> {
         let mut peers = self.router.disabled_peers.clone();
         change(&mut peers);
-        self.edit(|document| {
-            let router = document.get_mut("router")?.as_table_like_mut()?;
-            router.remove("disabled_peers");
-            router.remove("shutdown_messages");
-            if !peers.is_empty() {
-                let list = Array::from_iter(peers.keys().map(IpAddr::to_string));
-                router.insert("disabled_peers", value(list));
-            }
-            peers.retain(|_, text| !text.is_empty());
-            if !peers.is_empty() {
-                let texts = peers.iter().map(|(peer, text)| (peer.to_string(), text));
-                router.insert("shutdown_messages", value(InlineTable::from_iter(texts)));
-            }
-            Some(())
-        })
+        if peers == self.router.disabled_peers {
+            return Ok(self.clone());
+        }
+        self.edit(|document| write_disabled_peers(document, peers))
     }
 
     pub(crate) fn edit(
@@ -235,6 +213,25 @@ impl Config {
         let edited = edited.ok_or_else(Error::cannot_edit)?;
         Config::parse_in(&turn, &edited, usize::MAX)
     }
+}
+
+pub(crate) fn write_disabled_peers(
+    document: &mut DocumentMut,
+    mut peers: BTreeMap<IpAddr, String>,
+) -> Option<()> {
+    let router = document.get_mut("router")?.as_table_like_mut()?;
+    router.remove("disabled_peers");
+    router.remove("shutdown_messages");
+    if !peers.is_empty() {
+        let list = Array::from_iter(peers.keys().map(IpAddr::to_string));
+        router.insert("disabled_peers", value(list));
+    }
+    peers.retain(|_, text| !text.is_empty());
+    if !peers.is_empty() {
+        let texts = peers.iter().map(|(peer, text)| (peer.to_string(), text));
+        router.insert("shutdown_messages", value(InlineTable::from_iter(texts)));
+    }
+    Some(())
 }
 
 fn edit_nodes(

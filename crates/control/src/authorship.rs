@@ -4,9 +4,10 @@
 //! change leaves marks by which its undoing is recognised, and a file answers for the changes since it
 //! last equalled the running configuration. The marks outlast the few texts that the history keeps.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use config::Change;
+use config::{Change, Config, Order, mark, peer_name};
+use ipnet::IpNet;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,14 @@ const KEPT_MARKS: usize = 32_768;
 const LONGEST_NAME: usize = 300;
 /// So many changes are named to the operator, and so many settings of each.
 const NAMED: usize = 5;
+
+// What an edit records about [orders](crate::orders) is among its marks, where every release keeps it.
+/// The edit gave this entry, or took it back.
+const IS_NAMED: &str = "named";
+/// A command held this entry before the edit.
+const WAS_HELD: &str = "was held";
+/// The edit has a mark for each entry that it named. Those of 0.3.0 have none.
+const IS_EXACT: &str = "exact";
 
 /// The file that a text was read from.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,9 +43,9 @@ pub struct File {
 pub enum Origin {
     /// A file, by its [name](File::name).
     File(String),
-    /// A program. No file has this change unless somebody copies it there.
+    /// A program, or a command about a peer or an order. No file has this change unless somebody copies it there.
     Api,
-    /// A rollback, or a command that edits the configuration. Whoever gave it knows that their file lacks it.
+    /// A rollback, or any other command. Whoever gave it knows that their file lacks it.
     Command,
 }
 
@@ -51,6 +60,44 @@ impl Origin {
             })
         })
     }
+}
+
+/// Who makes a change, and by which means.
+#[derive(Clone)]
+pub struct Authorship {
+    /// None for the cluster itself.
+    pub by: Option<String>,
+    /// A file, a program or a command.
+    pub origin: Origin,
+    /// The orders that it gives or takes back, each with whether it is held if it is in force afterwards.
+    pub orders: BTreeMap<Order, bool>,
+    /// The entries that `peer add` names.
+    pub added_peers: Vec<IpNet>,
+}
+
+impl Authorship {
+    /// A change that names no order or peer.
+    pub fn new(by: Option<String>, origin: Origin) -> Authorship {
+        Authorship {
+            by,
+            origin,
+            orders: BTreeMap::new(),
+            added_peers: Vec::new(),
+        }
+    }
+
+    /// The same, with these `orders`. Not even a file of the same account may undo that unseen.
+    pub fn with_orders(mut self, orders: impl IntoIterator<Item = (Order, bool)>) -> Authorship {
+        self.orders.extend(orders);
+        if !self.orders.is_empty() {
+            self.origin = Origin::Api;
+        }
+        self
+    }
+}
+
+fn name_of_peer(range: IpNet) -> String {
+    format!("peer add {}", peer_name(range))
 }
 
 /// Somebody else's change that a file would undo.
@@ -80,12 +127,37 @@ impl std::fmt::Display for Undone {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Edit {
+pub(crate) struct Edit {
     revision: String,
-    by: Option<String>,
+    pub(crate) by: Option<String>,
     origin: Origin,
     /// None if it stands for all edits up to itself, whose marks were dropped. Any change may undo those.
     marks: Option<BTreeSet<u64>>,
+}
+
+impl Edit {
+    fn has(&self, fact: &str, name: &str) -> bool {
+        (self.marks.as_ref()).is_some_and(|it| it.contains(&mark(fact, name)))
+    }
+
+    /// Whether it is a command of 0.3.0, which may have named any order.
+    fn is_inexact(&self) -> bool {
+        self.origin == Origin::Command && !self.has(IS_EXACT, "")
+    }
+
+    /// Whether it, or an edit that it stands for, may have named this order.
+    pub(crate) fn may_name(&self, order: &str) -> bool {
+        self.has(IS_NAMED, order) || self.is_inexact() || self.marks.is_none()
+    }
+
+    /// If this very edit named the order, whether that was held before. Without a record, it named those
+    /// that it `has_changed`, and they count as held.
+    pub(crate) fn holder_before(&self, order: &str, has_changed: bool) -> Option<bool> {
+        match self.is_inexact() && self.marks.is_some() {
+            true => has_changed.then_some(true),
+            false => (self.has(IS_NAMED, order)).then(|| self.has(WAS_HELD, order)),
+        }
+    }
 }
 
 /// The changes of settings, the newest first. Their order is all that counts, as a restore or a
@@ -98,17 +170,28 @@ impl Edits {
         self.0.is_empty()
     }
 
+    /// Records a change, before which commands `held` these orders.
     pub(crate) fn add(
         &mut self,
         revision: String,
-        by: Option<String>,
-        origin: Origin,
+        authorship: Authorship,
         changes: &[Change],
+        held: &BTreeSet<Order>,
     ) {
-        if changes.is_empty() {
+        let mut marks = BTreeSet::from_iter(changes.iter().flat_map(Change::marks));
+        for order in authorship.orders.keys() {
+            let name = order.to_string();
+            marks.insert(mark(IS_NAMED, &name));
+            marks.extend(held.contains(order).then(|| mark(WAS_HELD, &name)));
+        }
+        let peers = authorship.added_peers.iter();
+        marks.extend(peers.map(|&it| mark(IS_NAMED, &name_of_peer(it))));
+        if marks.is_empty() {
             return;
         }
-        let marks = Some(changes.iter().flat_map(Change::marks).collect());
+        let Authorship { by, origin, .. } = authorship;
+        marks.extend((origin == Origin::Command).then(|| mark(IS_EXACT, "")));
+        let marks = Some(marks);
         self.0.push_front(Edit {
             revision,
             by,
@@ -132,6 +215,18 @@ impl Edits {
         self.0.front().map(|it| it.revision.clone())
     }
 
+    /// The edit that made this revision, if that changed anything.
+    pub(crate) fn of(&self, revision: &str) -> Option<&Edit> {
+        self.0.iter().find(|it| it.revision == revision)
+    }
+
+    /// Whether `peer add` has named this entry since any file was applied, so that none removes it unseen.
+    pub(crate) fn guard_peer(&self, range: IpNet) -> bool {
+        let name = name_of_peer(range);
+        let mut since = (self.0.iter()).take_while(|it| !matches!(it.origin, Origin::File(_)));
+        since.any(|it| it.has(IS_NAMED, &name) || it.marks.is_none())
+    }
+
     fn unknown_to<'a>(
         &'a self,
         file: &'a File,
@@ -151,9 +246,20 @@ impl Edits {
         self.unknown_to(file, by).next().is_some()
     }
 
-    /// The newest few of those edits that the `changes` of `file` would undo.
-    pub fn undone_by(&self, file: &File, by: Option<&str>, changes: &[Change]) -> Vec<Undone> {
+    /// The newest few of those edits that `file` would undo, by its `changes` from `old` to `new`.
+    pub fn undone_by(
+        &self,
+        file: &File,
+        by: Option<&str>,
+        [old, new]: [&Config; 2],
+        changes: &[Change],
+    ) -> Vec<Undone> {
+        let (before, after) = (old.orders(), new.orders());
+        let orders = (Order::differing(&before, &after).into_iter()).map(Order::to_string);
+        let peers = (Config::removed_peers(old, new).into_iter()).map(name_of_peer);
+        let names = Vec::from_iter(orders.chain(peers));
         let each = changes.iter().map(|it| (&it.key, it.undone_marks()));
+        let each = each.chain(names.iter().map(|it| (it, vec![mark(IS_NAMED, it)])));
         let undone_marks = Vec::from_iter(each);
         let all = BTreeSet::from_iter(undone_marks.iter().flat_map(|it| &it.1).copied());
         let is_undone = |edit: &&Edit| match &edit.marks {
@@ -183,13 +289,24 @@ impl Edits {
 
 #[cfg(test)]
 mod tests {
-    use config::Config;
-
     use super::*;
 
+    fn parse(text: &str) -> Config {
+        Config::parse(&(crate::file(1) + text)).unwrap()
+    }
+
     fn changes(old: &str, new: &str) -> Vec<Change> {
-        let [old, new] = [old, new].map(|it| Config::parse(&(crate::file(1) + it)).unwrap());
-        Config::diff(&old, &new).changes
+        Config::diff(&parse(old), &parse(new)).changes
+    }
+
+    fn add(edits: &mut Edits, revision: &str, by: &str, origin: Origin, changes: &[Change]) {
+        let authorship = Authorship::new(Some(by.into()), origin);
+        edits.add(revision.into(), authorship, changes, &BTreeSet::new());
+    }
+
+    fn undone(edits: &Edits, has_edit: Option<&str>, changes: &[Change]) -> Vec<Undone> {
+        let any = parse("");
+        edits.undone_by(&file("mine", has_edit), Some("me"), [&any; 2], changes)
     }
 
     fn file(name: &str, has_edit: Option<&str>) -> File {
@@ -203,9 +320,8 @@ mod tests {
     /// Whether a file with `mine` undoes another's change from `before` to `theirs`.
     fn undoes(before: &str, theirs: &str, mine: &str) -> bool {
         let mut edits = Edits::default();
-        edits.add("2-a".into(), None, Origin::Api, &changes(before, theirs));
-        let undone = edits.undone_by(&file("mine", None), None, &changes(theirs, mine));
-        !undone.is_empty()
+        add(&mut edits, "2-a", "", Origin::Api, &changes(before, theirs));
+        !undone(&edits, None, &changes(theirs, mine)).is_empty()
     }
 
     #[test]
@@ -237,13 +353,20 @@ mod tests {
     }
 
     #[test]
+    fn bug_3100_so_does_each_entry_of_a_short_array() {
+        let with = |families: &str| format!("[group.g]\nrole = 'client'\nfamilies = [{families}]");
+        let (before, theirs) = (with("'ipv4'"), with("'ipv4', 'ipv6'"));
+        assert!(undoes(&before, &theirs, &with("'ipv4', 'evpn'")));
+        assert!(!undoes(&before, &theirs, &with("'ipv6', 'evpn'")));
+    }
+
+    #[test]
     fn a_file_answers_only_for_what_others_did_since_it_had_all_settings() {
         let cost = "[igp]\ndefault_cost = 2";
         let is_refused = |origin, by: &str, has_edit| {
             let mut edits = Edits::default();
-            edits.add("2-a".into(), Some(by.into()), origin, &changes("", cost));
-            let undone = edits.undone_by(&file("mine", has_edit), Some("me"), &changes(cost, ""));
-            !undone.is_empty()
+            add(&mut edits, "2-a", by, origin, &changes("", cost));
+            !undone(&edits, has_edit, &changes(cost, "")).is_empty()
         };
         assert!(!is_refused(Origin::File("mine".into()), "colleague", None));
         assert!(is_refused(Origin::File("other".into()), "me", None));
@@ -267,15 +390,9 @@ mod tests {
             (1, 2 * KEPT_MARKS),
         ] {
             let (mut edits, many) = (Edits::default(), Vec::from_iter((0..size).map(added)));
-            (0..count).for_each(|it| edits.add(it.to_string(), None, Origin::Api, &many));
+            (0..count).for_each(|it| add(&mut edits, &it.to_string(), "", Origin::Api, &many));
             assert!(serde_json::to_string(&edits).unwrap().len() < 1 << 20);
-            let undone = |has_edit: Option<String>| {
-                edits.undone_by(
-                    &file("mine", has_edit.as_deref()),
-                    None,
-                    &[added(usize::MAX)],
-                )
-            };
+            let undone = |has: Option<String>| undone(&edits, has.as_deref(), &[added(usize::MAX)]);
             assert!(undone(None)[0].is_summary);
             assert!(undone(edits.last()).is_empty());
         }

@@ -8,11 +8,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use cluster::Settings;
-use config::{Config, NodeAddress};
+use config::{Config, NodeAddress, Order};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::authorship::Edits;
+use crate::authorship::{Authorship, Edits};
 use crate::splice::Splice;
 use crate::tokens::Tokens;
 
@@ -24,18 +24,17 @@ const KEPT_BYTES: usize = 4 << 20;
 const WHOLE_BYTES: usize = 256 << 10;
 /// Enough for the largest cluster to be replaced four times.
 const KEPT_FORMER_NODES: usize = 64;
-/// Beyond so many held peers, those that have been enabled again are forgotten.
-const KEPT_HELD_PEERS: usize = 1024;
-/// The comment of `peer disable`, before the address.
-pub const DISABLED_PEER: &str = "disabled peer ";
-/// The comment of an expiry, before the routes.
-pub const EXPIRED_ROUTE: &str = "expired: route ";
+/// 0.3.0 made a version of each expiry, with this at the start of its comment.
+const EXPIRED_ROUTE: &str = "expired: route ";
 
 /// A version of the configuration.
 #[allow(missing_docs)]
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct Revision {
     pub version: u64,
+    /// Routes have expired since, which has used the numbers up to this one. They all mean this version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_version: Option<u64>,
     /// Names this very change, also if a restore has its version used again.
     #[serde(default)]
     pub revision: String,
@@ -51,6 +50,13 @@ pub struct Revision {
     /// Tells this cluster's versions from another's. It outlasts a restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_id: Option<u32>,
+}
+
+impl Revision {
+    /// Whether that number means this version.
+    pub fn has_number(&self, version: u64) -> bool {
+        (self.version..=self.last_version.unwrap_or(self.version)).contains(&version)
+    }
 }
 
 /// What the caller supplies for a new revision.
@@ -98,6 +104,9 @@ pub struct History {
     id: Option<u32>,
     /// Drawn for each change, as a restore or a loss of power has its number used again.
     revision: Option<String>,
+    /// How often routes have expired since, each time with a number of the log's but no version here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expiries: Option<u64>,
     /// The newest first. An empty text is the same as that of the version after it.
     earlier: VecDeque<(Revision, String)>,
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
@@ -117,13 +126,12 @@ pub struct History {
     /// Who changed which settings.
     #[serde(skip_serializing_if = "Edits::is_empty")]
     pub edits: Edits,
-    /// The peers that were last disabled by the command, and not by a file. One stays here after `peer enable`,
-    /// as that can be rolled back. An earlier release did not write this.
+    /// The peers that commands hold down. Any that is not disabled counts for nothing. 0.2.0 did not write this.
     #[serde(skip_serializing_if = "Option::is_none")]
     held_peers: Option<BTreeSet<IpAddr>>,
-    /// The drains and own routes in force that commands have made, and not files. An earlier release drops this.
+    /// The same for drains and own routes, by their names.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub held_orders: BTreeSet<String>,
+    held_orders: BTreeSet<String>,
 }
 
 impl History {
@@ -161,8 +169,11 @@ impl History {
             (None, time_s) => time_s.is_none().then_some(1),
         };
         // The version before an unconfirmed one must stay the first of the earlier ones.
-        if let Some(made) = made.filter(|&it| it < version && this.confirm_within_s.is_none()) {
-            let last = this.current(made);
+        let written = made.map(|it| it + this.expiries.unwrap_or(0));
+        if let Some(written) = written.filter(|&it| it < version && this.confirm_within_s.is_none())
+        {
+            let last = this.current(written);
+            this.expiries = None;
             let drawn = last.revision.split_once('-');
             this.revision = drawn.map(|(_, drawn)| format!("{version}-{drawn}"));
             (this.id, this.time_s, this.by) = (last.history_id, None, None);
@@ -205,6 +216,7 @@ impl History {
         earlier.extend(fitting.cloned());
         History {
             revision: Some(entry.revision(version + 1)),
+            expiries: None,
             time_s: Some(entry.time_s),
             comment: entry.comment,
             by: None,
@@ -219,35 +231,58 @@ impl History {
             tokens: self.tokens.clone(),
             has_all_former: self.has_all_former,
             edits: self.edits.clone(),
-            held_peers: Some(self.held_peers()),
+            held_peers: (self.held_peers.clone()).or(self.is_first().then(BTreeSet::new)),
             held_orders: self.held_orders.clone(),
         }
     }
 
-    /// The peers that no file enables while they are disabled.
-    pub(crate) fn held_peers(&self) -> BTreeSet<IpAddr> {
-        self.held_peers.clone().unwrap_or_else(|| {
-            let earlier = self.earlier.iter().map(|it| &it.0.comment);
-            let comments = earlier.chain([&self.comment]);
-            let named = comments.filter_map(|it| it.strip_prefix(DISABLED_PEER)?.parse().ok());
-            named.collect()
-        })
+    /// Whether no change has ever been made.
+    fn is_first(&self) -> bool {
+        self.time_s.is_none() && self.earlier.iter().all(|it| it.0.time_s.is_none())
     }
 
-    /// Notes that `peer disable` has named this peer.
-    pub(crate) fn hold(&mut self, peer: IpAddr, new: &Config) {
-        let held = self.held_peers.get_or_insert_default();
-        if held.len() >= KEPT_HELD_PEERS {
-            held.retain(|it| new.router.disabled_peers.contains_key(it));
+    /// The orders of the configuration `in_force` that commands hold. If no record says who disabled a peer, one does.
+    pub(crate) fn held(&self, in_force: &Config) -> BTreeSet<Order> {
+        let is_held = |order: &Order| match (order, &self.held_peers) {
+            (Order::Disable(peer), Some(held)) => held.contains(peer),
+            (Order::Disable(_), None) => !self.is_first(),
+            _ => self.held_orders.contains(&order.to_string()),
+        };
+        in_force.orders().into_keys().filter(is_held).collect()
+    }
+
+    fn set_held(&mut self, held: impl IntoIterator<Item = Order>) {
+        let (mut peers, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for order in held {
+            match order {
+                Order::Disable(peer) => peers.insert(peer),
+                _ => others.insert(order.to_string()),
+            };
         }
-        held.insert(peer);
+        (self.held_peers, self.held_orders) = (Some(peers), others);
     }
 
-    /// The peers that a file disables are that file's to enable.
-    pub(crate) fn note_disabled_by_file(&mut self, old: &Config, new: &Config) {
-        let [was, is] = [old, new].map(|it| &it.router.disabled_peers);
-        (self.held_peers.get_or_insert_default())
-            .retain(|it| was.contains_key(it) || !is.contains_key(it));
+    /// Records who has made the version in force, by these `changes` from `old` to `new`, and who holds its orders.
+    pub(crate) fn note_author(
+        &mut self,
+        [old, new]: [&Config; 2],
+        changes: &[config::Change],
+        authorship: Authorship,
+    ) {
+        let held = self.held(old);
+        let is_held = |it: &Order| *(authorship.orders.get(it)).unwrap_or(&held.contains(it));
+        self.set_held(new.orders().into_keys().filter(is_held));
+        self.by.clone_from(&authorship.by);
+        let revision = (self.revision.clone()).expect("it was drawn for this version");
+        self.edits.add(revision, authorship, changes, &held);
+    }
+
+    /// The history once routes have expired, which has left `new`. The version in force stays so, without them.
+    pub(crate) fn after_expiry(&self, new: &Config) -> History {
+        let mut history = self.clone();
+        history.set_held(self.held(new));
+        *history.expiries.get_or_insert(0) += 1;
+        history
     }
 
     /// The same for a version that keeps the text, as a confirmation does. It takes no room from the way back.
@@ -293,19 +328,22 @@ impl History {
 
     /// The history of an earlier release has none. Its last change then gives it one, which the next keeps.
     fn id(&self, version: u64) -> Option<u32> {
-        (self.id).or_else(|| Some((self.time_s? ^ (version << 24)) as u32))
+        let made = version.saturating_sub(self.expiries.unwrap_or(0));
+        (self.id).or_else(|| Some((self.time_s? ^ (made << 24)) as u32))
     }
 
-    /// The revision in force, which has `version`.
-    pub fn current(&self, version: u64) -> Revision {
+    /// The revision in force, while the log is at the number `last`.
+    pub fn current(&self, last: u64) -> Revision {
+        let version = last.saturating_sub(self.expiries.unwrap_or(0));
         Revision {
             version,
+            last_version: self.expiries.and(Some(last)),
             revision: (self.revision.clone()).unwrap_or(undrawn_revision(version, self.time_s)),
             time_s: self.time_s,
             comment: self.comment.clone(),
             by: self.by.clone(),
             is_rollback: self.is_rollback,
-            history_id: self.id(version),
+            history_id: self.id(last),
         }
     }
 
@@ -328,22 +366,42 @@ impl History {
 
     /// The text of an earlier version.
     pub fn text<'a>(&'a self, version: u64, in_force: &'a str) -> Option<&'a str> {
-        self.texts(in_force)
-            .find_map(|(own, text)| (own == version).then_some(text))
+        let mut all = self.earlier.iter().zip(self.texts(in_force));
+        all.find_map(|((it, _), (_, text))| it.has_number(version).then_some(text))
     }
 
-    /// The version that undoes the last change. A confirmation keeps the text and an expiry cannot
-    /// be undone, so this looks past both.
-    pub fn before_last_change(&self, in_force: &str) -> Option<u64> {
+    /// The changes that are kept, the newest first: each one's revision, and the place of the version that it replaced.
+    /// A confirmation or a token changes nothing, and an expiry cannot be undone.
+    fn changes<'a>(&'a self, in_force: &'a str) -> impl Iterator<Item = (String, usize)> {
         let pending = self.confirm_within_s.is_some();
-        let notes = self.earlier.iter().map(|(it, _)| (&it.comment, &it.by));
-        let later_notes = [(&self.comment, &self.by)].into_iter().chain(notes);
+        let later = self.earlier.iter().map(|it| it.0.clone());
+        let later = [self.current(0)].into_iter().chain(later);
         let mut later_text = in_force;
-        (self.texts(in_force).zip(later_notes)).find_map(|((version, text), (comment, by))| {
-            let is_expiry = by.is_none() && comment.starts_with(EXPIRED_ROUTE);
-            let has_changed = std::mem::replace(&mut later_text, text) != text;
-            (pending || has_changed && !is_expiry).then_some(version)
+        let each = self.texts(in_force).zip(later).enumerate();
+        each.filter_map(move |(at, ((_, text), made))| {
+            let is_expiry = made.by.is_none() && made.comment.starts_with(EXPIRED_ROUTE);
+            let has_changed = std::mem::replace(&mut later_text, text) != text
+                || self.edits.of(&made.revision).is_some();
+            (pending && at == 0 || has_changed && !is_expiry).then_some((made.revision, at))
         })
+    }
+
+    /// The revisions of those since an earlier `version`.
+    pub(crate) fn changes_after(&self, version: u64, in_force: &str) -> Vec<String> {
+        let place = self.earlier.iter().position(|it| it.0.has_number(version));
+        let since = self.changes(in_force).take_while(|it| Some(it.1) <= place);
+        since.map(|it| it.0).collect()
+    }
+
+    /// The revision of the newest.
+    pub(crate) fn last_change(&self, in_force: &str) -> Option<String> {
+        self.changes(in_force).next().map(|it| it.0)
+    }
+
+    /// The version that undoes the last change.
+    pub fn before_last_change(&self, in_force: &str) -> Option<u64> {
+        let (_, place) = self.changes(in_force).next()?;
+        Some(self.earlier[place].0.version)
     }
 }
 
@@ -388,6 +446,7 @@ pub fn taken_over(
     let revision = entry.revision(version + 1);
     let mut history = history.after_repeat(theirs.version, entry);
     (history.revision, history.by) = (Some(revision), Some(by));
+    history.set_held(history.held(&config));
     (history.former, history.has_all_former) = (own_history.former, own_history.has_all_former);
     for (_, text) in history.earlier.iter_mut().filter(|it| !it.1.is_empty()) {
         *text = with_our_nodes(text)?;
@@ -472,7 +531,8 @@ mod tests {
                 assert_eq!(config.nodes.len(), if version < 8 { 4 } else { 3 });
             }
             assert_eq!(former_nodes(saved)[0].0, "n3", "{name}");
-            assert_eq!(history.held_peers(), [[198, 19, 0, 9].into()].into());
+            let held = history.held(&Config::parse(&saved.text).unwrap());
+            assert_eq!(held, [Order::Disable([198, 19, 0, 9].into())].into());
         }
     }
 
@@ -482,10 +542,10 @@ mod tests {
         let bytes = include_bytes!("../../cluster/tests/disks/format-4-orders.state");
         let file = cluster::DiskFile::decode(bytes).unwrap();
         let config = Config::parse(&file.settings().text).unwrap();
-        let held = History::decode(&file.settings().history).held_orders;
-        assert_eq!(held, config.orders(&config).map(|it| it.0).collect());
+        let held = History::decode(&file.settings().history).held(&config);
+        assert_eq!(held, config.orders().into_keys().collect());
         assert_eq!(
-            Vec::from_iter(held).join("; "),
+            Vec::from_iter(held.iter().map(Order::to_string)).join("; "),
             "peer drain 198.19.0.1; route add 2001:db8:bad::/48; \
              route add ipv4-flowspec:dst=203.0.113.7/32,proto=17,sport=123"
         );

@@ -9,6 +9,7 @@ pub mod events;
 pub mod forecast;
 pub mod history;
 pub mod nodes;
+pub mod orders;
 pub mod recovery;
 pub mod resets;
 pub mod revisions;

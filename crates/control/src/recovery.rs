@@ -1,9 +1,12 @@
 //! The configuration with which a lost cluster is created again from one saved disk.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use cluster::{ClusterId, Settings};
 use config::{Config, NodeAddresses};
 
+use crate::authorship::{Authorship, Origin};
 use crate::history::{Entry, History, confirmed_text, former_nodes, history_id};
 
 /// The part of a successor's id that is derived from its history's. The rest is random.
@@ -33,11 +36,14 @@ pub fn carry_on(
     entry: impl Fn(String) -> Entry,
 ) -> anyhow::Result<(Settings, u64)> {
     let (mut settings, mut config) = (saved.clone(), Config::parse(&saved.text)?);
-    let mut change = |old: &Config, new: &Config, comment: String, is_rollback: bool| {
+    let mut change = |old: &Config, new: &Config, comment: String, undone: Option<_>| {
         let history = History::at(version, &settings.history);
         let mut history = history.after(version, old.text(), entry(comment));
         history.note_nodes(old, new);
-        history.is_rollback = is_rollback;
+        history.is_rollback = undone.is_some();
+        let authorship = Authorship::new(None, Origin::Command);
+        let undone: BTreeMap<_, _> = undone.unwrap_or_default();
+        history.note_author([old, new], &[], authorship.with_orders(undone));
         settings = Settings {
             history: history.encode(),
             ..node::settings_after(&settings, old, new)
@@ -50,14 +56,16 @@ pub fn carry_on(
         |name: &&String| config.node(name).is_none() && former.iter().any(|it| it.0 == **name);
     let without = Vec::from_iter(without.iter().filter(|it| !is_gone(it)).map(String::as_str));
     // Its rollback would otherwise bring the nodes or their addresses back.
-    let is_unconfirmed = History::decode(&saved.history).confirm_within_s.is_some();
-    if is_unconfirmed && !(without.is_empty() && moved.is_empty()) {
+    let history = History::decode(&saved.history);
+    if history.confirm_within_s.is_some() && !(without.is_empty() && moved.is_empty()) {
         let before = Config::parse(&confirmed_text(saved))?;
+        let back_to = history.before_last_change(config.text());
+        let plan = history.plan(&config, &before.orders(), back_to);
         change(
             &config,
             &before,
             "not confirmed before a recovery, so rolled back".into(),
-            true,
+            Some(plan.undone),
         );
         config = before;
     }
@@ -76,7 +84,7 @@ pub fn carry_on(
             &config,
             &rest,
             format!("went on without {}", without.join(", ")),
-            false,
+            None,
         );
         config = rest;
     }
@@ -92,7 +100,7 @@ pub fn carry_on(
         if !elsewhere.is_empty() {
             new = new.with_machines(&file()?, &elsewhere)?;
         }
-        change(&config, &new, comment.into(), false);
+        change(&config, &new, comment.into(), None);
     }
     Ok((settings, version))
 }

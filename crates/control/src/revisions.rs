@@ -3,8 +3,8 @@
 //! A file, a rollback and a confirmation must name the revision that their author last saw, so that
 //! they cannot quietly undo a change that came a moment, or a week, before.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use config::{Change, Config, Location};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::authorship::{File, Origin, Undone};
+use crate::authorship::{Authorship, File, Origin, Undone};
 use crate::history::{Entry, History, Revision};
 
 const LONGEST_COMMENT: usize = 200;
@@ -153,17 +153,6 @@ pub const USUAL: Terms = Terms::Usual {
     start_together: false,
 };
 
-/// Who makes a change, and by which means.
-#[derive(Clone)]
-pub struct Authorship {
-    /// None for the cluster itself.
-    pub by: Option<String>,
-    /// A file, a program or a command.
-    pub origin: Origin,
-    /// The peer that `peer disable` names.
-    pub holds: Option<IpAddr>,
-}
-
 /// The configuration in force, parsed once.
 pub struct Running {
     /// Counts the changes, from 1.
@@ -239,14 +228,14 @@ impl Running {
 
     /// The text of any version that is kept, and when that was made.
     pub fn text(&self, version: u64) -> Result<(&str, Option<u64>), Refused> {
-        let text = match version == self.version {
+        let text = match self.history.current(self.version).has_number(version) {
             true => self.config.text(),
             false => self.earlier(Some(version))?.1,
         };
         let mut all = self.history.revisions(self.version).into_iter();
         Ok((
             text,
-            all.find(|it| it.version == version)
+            all.find(|it| it.has_number(version))
                 .and_then(|it| it.time_s),
         ))
     }
@@ -256,7 +245,7 @@ impl Running {
         let mut all = self.history.revisions(self.version).into_iter();
         let found = all.find(|it| match revision {
             Some(revision) => it.revision == revision,
-            None => it.version == version && (time_s.is_none() || it.time_s == time_s),
+            None => it.has_number(version) && (time_s.is_none() || it.time_s == time_s),
         });
         found.map(|it| it.version)
     }
@@ -269,15 +258,19 @@ impl Running {
             return all;
         };
         let now = self.config.text();
-        let is_as_now = |version| self.history.text(version, now) == Some(now);
+        let is_as_now = |it: &Revision| self.text(it.version).is_ok_and(|it| it.0 == now);
+        let (later, earlier) = all.split_at(all.iter().take_while(|it| it.version != seen).count());
         let is_relative = matches!(asked.source, Source::Version(None));
+        // A command that repeats an order keeps the text, and is the last change all the same.
+        let is_no_change =
+            |it: &Revision| is_as_now(it) && self.history.edits.of(&it.revision).is_none();
         if !asked.is_exact()
-            && is_as_now(seen)
-            && (!is_relative || (seen..self.version).all(is_as_now))
+            && earlier.first().is_some_and(is_as_now)
+            && (!is_relative || later.iter().all(is_no_change))
         {
             return Vec::new();
         }
-        Vec::from_iter(all.into_iter().take_while(|later| later.version != seen))
+        later.to_vec()
     }
 
     /// A further change would be undone with the unconfirmed one, or confirm it by accident.
@@ -333,35 +326,10 @@ impl Running {
         )))
     }
 
-    /// The peers that `peer disable` keeps down.
-    pub fn held_peers(&self) -> Vec<IpAddr> {
-        let held = self.history.held_peers().into_iter();
-        held.filter(|it| self.config.router.disabled_peers.contains_key(it))
-            .collect()
-    }
-
-    /// Those of them that stay down although `new`, from `source`, does not list them. Besides `peer enable`,
-    /// only a rollback of that very `peer disable`, as the last change, lets one up.
-    pub fn kept_disabled(&self, source: &Source, new: &Config) -> Vec<IpAddr> {
-        if self.undoes_last_change(source) {
-            return Vec::new();
-        }
-        let mut kept = self.held_peers();
-        kept.retain(|it| !new.router.disabled_peers.contains_key(it));
-        kept
-    }
-
-    /// The same for the drains and routes that commands have made.
-    pub fn kept_orders(&self, source: &Source) -> BTreeSet<String> {
-        match self.undoes_last_change(source) {
-            true => BTreeSet::new(),
-            false => self.history.held_orders.clone(),
-        }
-    }
-
-    fn undoes_last_change(&self, source: &Source) -> bool {
-        let last = || self.history.before_last_change(self.config.text());
-        matches!(*source, Source::Version(to) if to.is_none() || to == last())
+    /// Refuses a change that was checked against an earlier version.
+    pub fn changed_meanwhile(&self) -> Refused {
+        let current = self.version;
+        Refused::Conflict(cluster::Refusal::Conflict { current }.to_string())
     }
 
     /// Checks a proposal that leads to `new`, and says what kind of change it is.
@@ -435,25 +403,36 @@ impl Running {
         (new, changes): (&Config, &[Change]),
         terms: Terms,
         entry: Entry,
-        Authorship { by, origin, holds }: Authorship,
+        authorship: Authorship,
     ) -> (Settings, String, Option<String>) {
+        let history = match terms {
+            Terms::Expiry => self.history.after_expiry(new),
+            _ => self.history_after((new, changes), terms, entry, authorship),
+        };
+        let revision = history.current(self.version + 1).revision;
+        let last_edit = history.edits.last();
+        let settings = Settings {
+            history: history.encode(),
+            ..node::settings_after(&self.settings, &self.config, new)
+        };
+        (settings, revision, last_edit)
+    }
+
+    fn history_after(
+        &self,
+        (new, mut changes): (&Config, &[Change]),
+        terms: Terms,
+        entry: Entry,
+        authorship: Authorship,
+    ) -> History {
         let text = self.config.text();
         let mut history = match text == new.text() {
             true => self.history.after_repeat(self.version, entry),
             false => self.history.after(self.version, text, entry),
         };
         history.note_nodes(&self.config, new);
-        history.by = by.clone();
-        match holds {
-            Some(peer) => history.hold(peer, new),
-            None if origin != Origin::Command => history.note_disabled_by_file(&self.config, new),
-            None => {}
-        }
-        let is_held = |(name, is_old): &(String, bool)| match is_old {
-            true => self.history.held_orders.contains(name),
-            false => origin == Origin::Command,
-        };
-        history.held_orders = (new.orders(&self.config).filter(is_held).map(|it| it.0)).collect();
+        // Only a version that changes nothing stands for the rollback before it.
+        history.is_rollback &= authorship.orders.is_empty() && authorship.added_peers.is_empty();
         match terms {
             Terms::Usual {
                 confirm_within_s,
@@ -466,21 +445,14 @@ impl Running {
             Terms::Rollback { has_timed_out } => {
                 (history.has_timed_out, history.is_rollback) = (has_timed_out, true)
             }
-            // A rollback looks past an expiry, and must not bring back what has timed out.
-            Terms::Expiry => history.has_timed_out = self.history.has_timed_out,
-            Terms::Forced => {}
+            Terms::Expiry | Terms::Forced => {}
         }
-        let revision = history.current(self.version + 1).revision;
         // Whoever asked for the timer may try the same file again.
-        if !history.has_timed_out || matches!(terms, Terms::Expiry) {
-            history.edits.add(revision.clone(), by, origin, changes);
+        if history.has_timed_out {
+            changes = &[];
         }
-        let last_edit = history.edits.last();
-        let settings = Settings {
-            history: history.encode(),
-            ..node::settings_after(&self.settings, &self.config, new)
-        };
-        (settings, revision, last_edit)
+        history.note_author([&self.config, new], changes, authorship);
+        history
     }
 }
 

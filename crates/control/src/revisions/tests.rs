@@ -18,11 +18,7 @@ fn with_policy(name: &str) -> String {
 
 fn commit(old: &Running, text: &str, terms: Terms) -> Running {
     let new = Config::parse(text).unwrap();
-    let authorship = Authorship {
-        by: None,
-        origin: Origin::Api,
-        holds: None,
-    };
+    let authorship = Authorship::new(None, Origin::Api);
     let (settings, ..) = old.successor((&new, &[]), terms, Entry::at(APPLIED_S), authorship);
     Running::new(old.version + 1, settings.into(), old.first_seen).unwrap()
 }

@@ -159,6 +159,7 @@ mod tests {
         let revision = |&version: &u64| Revision {
             by: None,
             version,
+            last_version: None,
             revision: format!("{version}-{id}"),
             time_s: None,
             comment: String::new(),

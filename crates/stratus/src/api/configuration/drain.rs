@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bgp::Key;
-use config::Config;
+use config::{Config, Order};
 use control::revisions::USUAL;
 use rib::inspect::{Excerpt, SoleRoutes};
 use schemars::JsonSchema;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::convergence::patience;
 use super::parsing::aside;
 use super::preview::Extent;
-use super::{by_command, outcome};
+use super::{naming, outcome};
 use crate::api::model::{Effects, NoWait, Outcome};
 use crate::api::receipts::{Patience, Receipt};
 use crate::api::routes::tables::{Table, Whose, in_slices};
@@ -114,7 +114,7 @@ pub(in crate::api) async fn undrain(
     Query(NoWait { no_wait }): Query<NoWait>,
 ) -> Reply<Outcome> {
     let undrain = move |old: &Config| Ok(old.with_peer_drained(peer, false)?);
-    let note = (format!("undrained peer {peer}"), by_command());
+    let note = (format!("undrained peer {peer}"), naming(Order::Drain(peer)));
     let outcome = api.edit(USUAL, note, undrain).await?;
     api.see_through(outcome, patience(no_wait)).await
 }
@@ -144,7 +144,7 @@ impl Api {
                 .iter()
                 .try_for_each(|it| require_no_loss(it, peer))?;
         }
-        let note = (format!("drained peer {peer}"), by_command());
+        let note = (format!("drained peer {peer}"), naming(Order::Drain(peer)));
         let outcome = self.edit(USUAL, note, drain).await?.0;
         Ok(Outcome { effects, ..outcome })
     }

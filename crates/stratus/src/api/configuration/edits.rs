@@ -6,12 +6,12 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::Refusal;
-use config::{Config, NewNode};
-use control::history::DISABLED_PEER;
-use control::revisions::{Authorship, Running, Terms, USUAL};
+use config::{Config, NewNode, Order};
+use control::authorship::Authorship;
+use control::revisions::{Running, Terms, USUAL};
 
-use super::by_command;
 use super::parsing::aside;
+use super::{by_command, naming};
 use crate::api::model::{Force, Outcome, ShutdownMessage};
 use crate::api::{Api, Failure, Reply};
 
@@ -52,9 +52,7 @@ impl Api {
                 }
                 let config = old.config.clone();
                 let new = aside(move || edit(&config).map(Config::share)).await??;
-                // A peer that only a file has disabled is not held yet.
-                let holds_no_more = (note.1.holds).is_none_or(|it| old.held_peers().contains(&it));
-                if new.text() == old.config.text() && holds_no_more {
+                if new.text() == old.config.text() && !old.must_record(&note.1) {
                     return self.keep(&old).await;
                 }
                 self.replace(&old, &new, note, terms).await
@@ -92,23 +90,18 @@ pub(crate) async fn disable(
     Query(shutdown): Query<ShutdownMessage>,
 ) -> Reply<Outcome> {
     let disable = move |old: &Config| Ok(old.with_peer_disabled(peer, &shutdown.message)?);
-    let authorship = Authorship {
-        holds: Some(peer),
-        ..by_command()
-    };
-    api.edit(
-        USUAL,
-        (format!("{DISABLED_PEER}{peer}"), authorship),
-        disable,
-    )
-    .await
+    let note = (
+        format!("disabled peer {peer}"),
+        naming(Order::Disable(peer)),
+    );
+    api.edit(USUAL, note, disable).await
 }
 
 pub(crate) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
     let enable = move |old: &Config| Ok(old.with_peer_enabled(peer)?);
     api.edit(
         USUAL,
-        (format!("enabled peer {peer}"), by_command()),
+        (format!("enabled peer {peer}"), naming(Order::Disable(peer))),
         enable,
     )
     .await

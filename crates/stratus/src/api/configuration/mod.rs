@@ -17,20 +17,20 @@ pub(super) mod show;
 pub(crate) mod tokens;
 mod turns;
 
-use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
 use cluster::{Change, Clearance, Map, NodeId, RETRY_AFTER, Refusal};
-use config::{Config, Diff};
+use config::{Config, Diff, Order, Orders};
 use control::RollbackTimer;
 use control::addresses::{Listening, kept_by_rollback};
-use control::authorship::Origin;
+use control::authorship::{Authorship, Origin};
 use control::forecast::SMALL_CHANGE_BYTES;
+use control::orders::{Plan, wanted_by};
 use control::resets::diff_without_asking;
-use control::revisions::{Authorship, Running, Terms, USUAL, printable_comment, require_gateways};
+use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
 use futures_util::future::{OptionFuture, join_all};
 use tokio::time::timeout;
 use tracing::warn;
@@ -238,8 +238,9 @@ impl Api {
         let terms = Terms::Rollback {
             has_timed_out: true,
         };
-        self.replace(unconfirmed, &config, (comment, by_command()), terms)
-            .await
+        let plan = unconfirmed.plan_orders(&config.orders(), Some(version));
+        let note = (comment, by_command().with_orders(plan.undone));
+        self.replace(unconfirmed, &config, note, terms).await
     }
 
     /// The entry that made the text of `version`, which this node has applied, or that of a later one.
@@ -265,42 +266,27 @@ impl Api {
 }
 
 fn by_command() -> Authorship {
-    Authorship {
-        by: audit::caller(),
-        origin: Origin::Command,
-        holds: None,
-    }
+    Authorship::new(audit::caller(), Origin::Command)
 }
 
-/// `new` with the peers that must stay disabled, and which those are.
-async fn keep_disabled(
-    old: &Running,
-    source: &Source,
-    new: Arc<Config>,
-) -> Result<(Arc<Config>, Vec<IpAddr>), Failure> {
-    let (kept, in_force) = (old.kept_disabled(source, &new), old.config.clone());
-    if kept.is_empty() {
-        return Ok((new, kept));
-    }
-    let edit = move || {
-        let new = new.with_peers_disabled_as_in(&in_force, &kept)?;
-        Ok((new.share(), kept))
-    };
-    aside(edit).await?
+/// That of a command which gives this order, or takes it back.
+fn naming(order: Order) -> Authorship {
+    by_command().with_orders([(order, true)])
 }
 
-/// `new` with the drains and routes that must stay, and without routes that have expired. Also which have stayed.
-async fn keep_orders(
-    old: &Running,
-    source: &Source,
-    new: Arc<Config>,
-) -> Result<(Arc<Config>, Vec<String>), Failure> {
-    let (held, in_force) = (old.kept_orders(source), old.config.clone());
-    let edit = move || {
-        let edited = new.with_orders_of(&in_force, &held, crate::clock::unix_time())?;
-        Ok(edited.map_or((new, Vec::new()), |(config, kept)| (config.share(), kept)))
-    };
-    aside(edit).await?
+async fn with_orders(config: Arc<Config>, orders: Orders) -> Result<Arc<Config>, Failure> {
+    aside(move || Ok(config.with_orders(&orders)?.map_or(config, Config::share))).await?
+}
+
+/// Tells the author what the `plan` has kept.
+fn note_kept(outcome: &mut Outcome, plan: &Plan) {
+    for order in &plan.kept {
+        match (order, plan.orders.contains_key(order)) {
+            (&Order::Disable(peer), true) => outcome.kept_disabled.push(peer),
+            (_, true) => outcome.kept_orders.push(order.to_string()),
+            (_, false) => outcome.kept_orders.push(order.opposite()),
+        }
+    }
 }
 
 /// The changes by others that a file would undo.
@@ -316,7 +302,7 @@ async fn undone_by(
     };
     let both = (old.config.clone(), new.clone());
     let diff = aside(move || Config::diff(&both.0, &both.1)).await?;
-    Ok(edits.undone_by(file, by.as_deref(), &diff.changes))
+    Ok(edits.undone_by(file, by.as_deref(), [&old.config, new], &diff.changes))
 }
 
 fn outcome(old: &Running, diff: Diff, applied: bool) -> Json<Outcome> {
@@ -394,11 +380,15 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     } else {
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
-    let (new, kept_disabled) = keep_disabled(&old, &asked.source, new).await?;
-    let (new, kept_orders) = keep_orders(&old, &asked.source, new).await?;
+    let back_to = match asked.source {
+        Source::Version(version) => Some(old.earlier(version)?.0),
+        Source::Text(_) => None,
+    };
+    let plan = old.plan_orders(&wanted_by(&new, crate::clock::unix_time()), back_to);
+    let new = with_orders(new, plan.orders.clone()).await?;
     let with_kept = |mut outcome: Json<Outcome>| {
-        outcome.kept_orders = kept_orders;
-        (outcome.kept_addresses, outcome.kept_disabled) = (kept_addresses, kept_disabled);
+        note_kept(&mut outcome, &plan);
+        outcome.kept_addresses = kept_addresses;
         outcome
     };
     if from_file && new.text() == old.config.text() {
@@ -417,7 +407,12 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         let mut outcome = with_kept(outcome(&old, api.diff(&old.config, &new).await?, false));
         if let Some(file) = asked.guarded_file() {
             let (edits, by) = (&old.history.edits, audit::caller());
-            outcome.undoes = edits.undone_by(file, by.as_deref(), &outcome.diff.changes);
+            outcome.undoes = edits.undone_by(
+                file,
+                by.as_deref(),
+                [&old.config, &new],
+                &outcome.diff.changes,
+            );
         }
         // Nothing suggests that a file is outdated which has the settings in force and names no version.
         let names_a_version = asked.if_version.is_some() || asked.if_revision.is_some();
@@ -447,10 +442,8 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     if from_file && !asked.force {
         api.require_dropped_keys_unused(&old.config, &new).await?;
     }
-    let authorship = Authorship {
-        origin: asked.origin(),
-        ..by_command()
-    };
+    let authorship =
+        Authorship::new(audit::caller(), asked.origin()).with_orders(plan.undone.clone());
     let comment = printable_comment(&asked.comment.unwrap_or(comment));
     let mut effects = None;
     if is_tried {

@@ -7,22 +7,22 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::{Query, State};
 use bgp::Key;
-use config::{Config, RouteKeys, new_route_key, route_key};
-use control::history::EXPIRED_ROUTE;
+use config::{Config, Order, RouteKeys, new_route_key, route_key};
 use control::revisions::{Running, Terms, USUAL, printable_comment};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tracing::info;
 
 use super::convergence::patience;
 use super::parsing::aside;
 use super::preview::Extent;
 use super::resets::listed;
-use super::{by_command, outcome};
+use super::{by_command, naming, outcome};
 use crate::api::model::Outcome;
 use crate::api::{Api, Failure, Reply, audit};
 use crate::clock::unix_time;
 
-/// So many expired routes are named in the history.
+/// So many expired routes are named in the log.
 const NAMED_ROUTES: usize = 4;
 
 /// Which route to add or remove, and how.
@@ -122,7 +122,9 @@ impl Api {
             return self.try_route(key, edit).await;
         }
         let comment = printable_comment(&asked.comment.unwrap_or(format!("{done} route {key}")));
-        let outcome = self.edit(USUAL, (comment, by_command()), edit).await?;
+        let outcome = self
+            .edit(USUAL, (comment, naming(Order::Route(key))), edit)
+            .await?;
         self.see_through(outcome, patience(asked.no_wait)).await
     }
 
@@ -148,13 +150,12 @@ impl Api {
     pub(super) async fn expire_routes(&self, old: &Running) -> Reply<Outcome> {
         let expired = old.config.expired_routes(unix_time());
         let edits = BTreeMap::from_iter(expired.map(|key| (key.clone(), None)));
-        let comment = format!(
-            "{EXPIRED_ROUTE}{}",
-            listed(edits.keys().map(Key::to_string), NAMED_ROUTES)
-        );
+        let routes = listed(edits.keys().map(Key::to_string), NAMED_ROUTES);
         let config = old.config.clone();
         let new = aside(move || config.with_routes(&edits).map(Config::share)).await??;
-        let note = (printable_comment(&comment), by_command());
-        self.replace(old, &new, note, Terms::Expiry).await
+        let note = (String::new(), by_command());
+        let outcome = self.replace(old, &new, note, Terms::Expiry).await?;
+        info!("expired: route {routes}");
+        Ok(outcome)
     }
 }

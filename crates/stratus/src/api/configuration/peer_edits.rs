@@ -12,17 +12,17 @@ use axum::body::{Body, to_bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use config::{Config, PeerEdit, PeerEntry, peer_name};
-use control::authorship::Origin;
+use control::authorship::{Authorship, Origin};
 use control::resets::ended_sessions;
-use control::revisions::{Authorship, Running, USUAL, printable_comment, require_gateways};
+use control::revisions::{Running, USUAL, printable_comment, require_gateways};
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 
 use super::convergence::patience;
+use super::outcome;
 use super::parsing::{aside, read_new};
 use super::preview::{Extent, MOST_LOSS_PERCENT};
 use super::resets::{NAMED_SESSIONS, listed};
-use super::{by_command, outcome};
 use crate::api::model::{Effects, Outcome, PeerChange};
 use crate::api::routes::tables::TAKEOVER_TIME;
 use crate::api::{Api, Failure, Reply, audit};
@@ -148,15 +148,15 @@ impl Api {
         if plan.touches_sessions && needs_preview {
             return Ok(Attempt::NeedsPreview([old.config.clone(), plan.new]));
         }
-        let outcome = if plan.new.text() == old.config.text() {
+        // No file has had this edit, not even one that the same account applies.
+        let mut authorship = Authorship::new(audit::caller(), Origin::Api);
+        if let PeerEdit::Put(_) = **edit {
+            authorship.added_peers = edit.ranges();
+        }
+        let outcome = if plan.new.text() == old.config.text() && !old.must_record(&authorship) {
             self.keep(&old).await?
         } else {
             let [_, comment] = in_words(edit, asked);
-            // No file has had this edit, not even one that the same account applies.
-            let authorship = Authorship {
-                origin: Origin::Api,
-                ..by_command()
-            };
             (self.replace(&old, &plan.new, (comment, authorship), USUAL)).await?
         };
         Ok(Attempt::Done(plan.complete(outcome, edit).0.into()))

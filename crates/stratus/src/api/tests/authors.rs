@@ -136,6 +136,23 @@ async fn a_file_enables_the_peer_that_it_disabled_unless_the_command_has_named_t
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn bug_3103_a_file_does_not_remove_its_peer_unseen_once_a_program_has_added_that_too() {
+    let mut bench = Bench::running(3).await;
+    _ = (diff_and_apply(&mut bench, "master", &with_peers(&[1, 2])).await).unwrap();
+    for is_recorded in [true, false] {
+        let add = change(
+            bench.api(0),
+            "put /v1/peers/10.1.0.2",
+            json!({"group": "g"}),
+        );
+        let added = bench.serve(add).await.unwrap();
+        assert!(added.applied == is_recorded && added.diff.changes.is_empty());
+    }
+    let refusal = error(diff_and_apply(&mut bench, "master", &with_peers(&[1])).await);
+    assert!(refusal.contains("peer add 10.1.0.2"), "{refusal}");
+}
+
 /// Bug 1825.
 #[tokio::test(start_paused = true)]
 async fn a_peer_without_a_session_is_named_but_not_as_a_session() {
