@@ -77,3 +77,23 @@ fn every_line_stands_for_some_session_that_ends_and_every_such_session_has_a_lin
         assert!(listed.eq(expected), "{}\n{}", old.text(), new.text());
     }
 }
+
+/// Bug 3127.
+#[test]
+fn a_long_description_is_refused_and_a_saved_one_is_kept_from_the_sessions() {
+    let text = |letters| {
+        format!(
+            "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+            group.g.role = 'client'
+            peer = [{{ address = '10.0.0.0/8', group = 'g', description = '{}' }}]",
+            "€".repeat(letters)
+        )
+    };
+    Config::parse_new(&text(333)).unwrap();
+    let error = Config::parse_new(&text(334)).unwrap_err();
+    assert!(error.to_string().contains("at most 1000 bytes"));
+    let saved = Config::parse(&text(500_000)).unwrap();
+    let peer = saved.peer([10, 0, 0, 1].into()).unwrap();
+    assert_eq!(peer.description, Some("€".repeat(333)));
+    assert_eq!(saved.text(), text(500_000));
+}

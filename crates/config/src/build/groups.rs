@@ -11,12 +11,13 @@ use crate::check::{Checked, as_number, range, require, resolve};
 use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::overrides::Overrides;
-use crate::policy::{Defects, Filter, Policies, Shutdown, Vars};
+use crate::policy::{Age, Defects, Filter, Policies, Shutdown, Vars};
 use crate::{
     Group, LocalAs, LocationId, NextHop, Peer, Policy, PrivateAs, Role, Router, Verdict,
     default_route, location, memory,
 };
 
+const LONGEST_DESCRIPTION_BYTES: usize = 1000;
 const DEFAULT_HOLD_TIME_S: u16 = 90;
 const DEFAULT_SEND_HOLD_TIME_S: u32 = 8 * 60;
 
@@ -271,7 +272,7 @@ pub(super) fn peers(
             max_sessions: *(written.max_sessions.as_deref()).unwrap_or(&DEFAULT_MAX_SESSIONS),
             asn: expected_as(written, &group)?,
             group,
-            description: written.description.clone(),
+            description: description(written, parts.strictness.age)?,
         };
         let new = peers.insert(range, peer);
         require(new, address, "this peer is listed twice", "keep one entry")?;
@@ -283,6 +284,21 @@ pub(super) fn peers(
         require(!is_ours, address, problem, "give the peer's")?;
     }
     Ok(peers)
+}
+
+/// Every session of a range has a copy, and so has its row in each listing.
+fn description(peer: &file::Peer, age: Age) -> Checked<Option<String>> {
+    let Some(text) = &peer.description else {
+        return Ok(None);
+    };
+    require(
+        text.len() <= LONGEST_DESCRIPTION_BYTES || age == Age::Saved,
+        &peer.address,
+        &format!("a description has at most {LONGEST_DESCRIPTION_BYTES} bytes"),
+        "shorten it, or make it a comment",
+    )?;
+    let start = &text[..text.floor_char_boundary(LONGEST_DESCRIPTION_BYTES)];
+    Ok(Some(start.to_owned()))
 }
 
 fn expected_as(peer: &file::Peer, group: &Group) -> Checked<Option<u32>> {

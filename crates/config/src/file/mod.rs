@@ -524,7 +524,7 @@ pub(crate) struct Peer {
     pub(crate) asn: Option<At<u32>>,
     /// How many addresses of a range may be connected at once. Default: 100,000.
     pub(crate) max_sessions: Option<At<u32>>,
-    /// A note for people.
+    /// A note for people, of up to 1,000 bytes.
     pub(crate) description: Option<String>,
 }
 

@@ -42,7 +42,8 @@ pub(crate) use configuration::preview::LONGEST_PREVIEW;
 pub(crate) use configuration::resets::listed;
 pub(crate) use configuration::{drain, own_routes, tokens};
 pub(crate) use http::access::{ADMIN_TOKEN, NAMED_TOKEN, READER_TOKEN};
-pub(crate) use http::server::{LARGEST_REQUEST_BYTES, Server, too_long};
+pub(crate) use http::bodies::{LARGEST_REQUEST_BYTES, too_long};
+pub(crate) use http::server::Server;
 pub(crate) use nodes::doctor::Diagnosis;
 pub(crate) use questions::encode_for_outside;
 

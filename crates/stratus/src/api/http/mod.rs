@@ -1,6 +1,8 @@
 //! The HTTP transport: listeners, access control, and limits on slow clients.
 
 pub(super) mod access;
+pub(super) mod bodies;
+mod queues;
 pub(super) mod roles;
 pub(super) mod server;
 pub(crate) mod socket;

@@ -10,10 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::extract::{DefaultBodyLimit, Request};
-use axum::http::{StatusCode, header};
-use axum::middleware::{Next, from_fn, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::extract::DefaultBodyLimit;
+use axum::middleware::from_fn_with_state;
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -29,9 +27,10 @@ use tokio_rustls::TlsAcceptor;
 use tracing::{debug, warn};
 
 use super::access::{Access, NamedTokens, Revocation, guard};
+use super::bodies::{self, Allowance, LARGEST_REQUEST_BYTES};
+use super::queues::{self, Queues};
 use super::socket;
 use super::unread::{self, Unread};
-use crate::api::Failure;
 use crate::api::audit::Caller;
 use crate::api::model::SocketPath;
 use crate::links;
@@ -41,8 +40,6 @@ use crate::links;
 const MOST_CONNECTIONS: usize = 128;
 /// For the TLS handshake, and for the request's header.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only a configuration comes near it, and only an administrator may send one.
-pub(crate) const LARGEST_REQUEST_BYTES: usize = 128 << 20;
 
 /// The API's sockets and credentials.
 pub(crate) struct Server {
@@ -130,12 +127,16 @@ impl Server {
         let routes = routes
             .layer(Extension(SocketPath { path, process }))
             .layer(DefaultBodyLimit::max(LARGEST_REQUEST_BYTES))
-            .layer(from_fn(refuse_long_body));
+            .layer(from_fn_with_state(
+                Allowance::new(crate::heap::budget_bytes),
+                bodies::bound,
+            ));
         let guarded = |access| {
             let unread = Unread::new(crate::heap::budget_bytes);
             (routes
                 .clone()
                 .layer(from_fn_with_state(unread, unread::bound)))
+            .layer(from_fn_with_state(Queues::new(), queues::wait_for_turn))
             .layer(from_fn_with_state((Arc::new(access), named.clone()), guard))
         };
         if let Some(listener) = local {
@@ -208,35 +209,6 @@ impl Connections {
         open.push_back((task, standing));
         // Lets the oldest close before the next is accepted.
         tokio::task::yield_now().await;
-    }
-}
-
-/// What is said of a request that is longer than the API takes.
-pub(crate) fn too_long(bytes: usize) -> String {
-    let (mib, most) = (bytes >> 20, LARGEST_REQUEST_BYTES >> 20);
-    format!("this takes {mib} MiB, and the most is {most}; aggregate prefix lists with `bgpq4 -A`")
-}
-
-/// Of the requests that are longer than this, one is read at a time. The others wait in their sockets.
-const SHORT_BODY_BYTES: usize = 256 << 10;
-static LONG_BODY: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
-
-async fn refuse_long_body(request: Request, next: Next) -> Response {
-    let length = request.headers().get(header::CONTENT_LENGTH);
-    match length.and_then(|length| length.to_str().ok()?.parse().ok()) {
-        Some(bytes) if bytes > LARGEST_REQUEST_BYTES => {
-            Failure(StatusCode::PAYLOAD_TOO_LARGE, too_long(bytes)).into_response()
-        }
-        // It is held twice before anybody can ask whether the nodes have room for it.
-        Some(bytes) if bytes > crate::heap::budget_bytes() / 8 => {
-            let error = "this is too long for the node's memory; raise `memory.budget_mib` first";
-            Failure(StatusCode::PAYLOAD_TOO_LARGE, error.to_owned()).into_response()
-        }
-        Some(bytes) if bytes > SHORT_BODY_BYTES => {
-            let _only = LONG_BODY.lock().await;
-            next.run(request).await
-        }
-        _ => next.run(request).await,
     }
 }
 

@@ -9,24 +9,19 @@ use std::sync::{Arc, Mutex};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{Method, header};
+use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tokio::sync::Semaphore;
 
-use super::access::is_probe;
 use crate::api::lock;
 
 pub(crate) const PIECE_BYTES: usize = 16 << 10;
-/// The answers that are being gathered from the nodes at once.
-const MOST_IN_THE_MAKING: usize = 16;
 
 /// Those of one listener.
 pub(crate) struct Unread {
     rests: Mutex<Rests>,
-    making: Semaphore,
     budget_bytes: fn() -> usize,
 }
 
@@ -41,7 +36,6 @@ impl Unread {
     pub(crate) fn new(budget_bytes: fn() -> usize) -> Arc<Unread> {
         Arc::new(Unread {
             rests: Mutex::default(),
-            making: Semaphore::new(MOST_IN_THE_MAKING),
             budget_bytes,
         })
     }
@@ -104,10 +98,6 @@ pub(crate) async fn bound(
     request: Request,
     next: Next,
 ) -> Response {
-    let _turn = match request.method() == Method::GET && !is_probe(&request) {
-        true => unread.making.acquire().await.ok(),
-        false => None,
-    };
     let mut response = next.run(request).await;
     match response.body().size_hint().exact() {
         Some(bytes) if bytes <= PIECE_BYTES as u64 => return response,
