@@ -455,6 +455,11 @@ impl Process {
     fn step_worker(&mut self, number: usize, now: Instant, effects: &mut Vec<Effect>) -> Instant {
         let worker = &mut self.workers[number];
         let deadline = worker.step(now);
+        assert_eq!(
+            worker.late_output_bytes(),
+            0,
+            "I12: a commit waits for UPDATEs to cross a link"
+        );
         while let Some((to, handover)) = worker.poll_handover() {
             effects.push(Effect::Handover(number, to, handover));
         }

@@ -5,6 +5,7 @@ pub(crate) mod copy_message;
 pub(crate) mod early_end;
 pub(crate) mod encoded_order;
 pub(crate) mod feed;
+mod sent_ahead;
 pub(crate) mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use std::time::Instant;
 use bgp::Dialect;
 use bytes::Bytes;
 use cluster::{Epoch, Holder, Lane, LogIndex, MapVersion, NodeId, PeerPaths, SlotId, Tenure};
-use rib::{AdjRibOut, LocRib, Pin, PolicyVersion, SessionId, Slice, Weight};
+use rib::{AdjRibOut, Chunk, LocRib, Pin, PolicyVersion, SessionId, Slice, Weight};
 use serde::{Deserialize, Serialize};
 use wire::{GatewayState, Mac};
 
@@ -27,6 +28,7 @@ use crate::messages::copy_message::CopyMessage;
 use crate::messages::early_end::EarlyEnd;
 pub(crate) use crate::messages::encoded_order::EncodedOrder;
 use crate::messages::feed::{Feed, Read};
+pub(crate) use crate::messages::sent_ahead::{SentAhead, WeakSentAhead};
 use crate::messages::stream::{News, Place};
 use crate::peer_bfd::{BfdPacket, Listening};
 use crate::segments::{Silence, Via};
@@ -155,7 +157,12 @@ pub(crate) enum ToSessions {
 
 pub(crate) enum ToReplication {
     Ship(Shipment),
+    /// From exporting, or back from a session whose slot has a replica that lacks its chunks.
     Offer(Box<Offer>),
+    /// From sessions: the records of these offers have been shipped.
+    Recorded(Vec<SentAhead>),
+    /// From sessions: commits are about to wait for this joiner, so it is sent its slot's chunks ahead too.
+    SendAheadTo(SlotId, Holder),
     /// From exporting: for our own sessions, and for the standbys of the slots that have members.
     Stream {
         news: News,
@@ -341,6 +348,17 @@ pub(crate) struct Offer {
     pub(crate) invitation: Option<Place>,
     /// The session waits for milestones, or has caused its own backlog. So its lag says nothing of export's speed.
     pub(crate) is_for_slow_reader: bool,
+    pub(crate) sent_ahead: SentAhead,
+}
+
+impl Offer {
+    /// Those that its record will name. Some may come more than once.
+    pub(crate) fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        let mut last = None;
+        let named = (self.slices.iter()).filter(|it| it.end - it.start > INLINE_BYTES);
+        (named.map(|it| &it.chunk))
+            .filter(move |it| last.replace(it.address()) != Some(it.address()))
+    }
 }
 
 pub(crate) struct Shipment {
@@ -353,6 +371,8 @@ pub(crate) struct Shipment {
     /// The input that is behind the order's own, and has found no room yet. An order that leaves any
     /// is a part of a flood, and needs the link's credit however small it is.
     pub(crate) left_bytes: usize,
+    /// No commit waits for the other end.
+    pub(crate) is_for_joiner: bool,
 }
 
 /// Numbers the orders that a group of sessions sends.
@@ -450,7 +470,10 @@ impl ToReplication {
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
             ToReplication::Ship(shipment) => (shipment.order.body.len(), true),
-            ToReplication::Offer(_) | ToReplication::SendPassesTo(..) => (0, true),
+            ToReplication::Offer(_)
+            | ToReplication::Recorded(_)
+            | ToReplication::SendAheadTo(..)
+            | ToReplication::SendPassesTo(..) => (0, true),
             ToReplication::Stream { news, .. } => (news.bytes(), true),
             ToReplication::Ended(..) => (0, false),
         }

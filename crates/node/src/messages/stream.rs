@@ -7,7 +7,7 @@
 //! | `replication/passes` | sends a pass once to each standby of any member |
 //! | `sessions/passes` | keeps the passes that some copy of a session may yet need |
 //! | `session/member` | gives a pass to TCP once the standbys of the session's own slot hold it (I2) |
-//! | `partition/streams` | at a takeover, ends each membership with all the passes that the new owner holds |
+//! | `partition/streams` | at a takeover, ends each membership with the passes that all its copies hold |
 //!
 //! Those include all that were ever sent. So a session's journal says only where it joined, now and then
 //! how far it has come, and that it has left. Every copy cuts the session's slices from the passes itself.

@@ -9,7 +9,7 @@ pub(super) enum Traffic {
     Commits,
     /// Chunks that offers wait for.
     Chunks,
-    /// Orders for a joiner.
+    /// Orders for a joiner that no commit waits for yet.
     Copies,
 }
 

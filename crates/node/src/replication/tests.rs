@@ -1,13 +1,13 @@
 //! What replication holds on to, when a link or a group of sessions takes nothing in.
 
 use bytes::Bytes;
-use cluster::{Epoch, Holder};
+use cluster::{Epoch, Holder, SlotId};
 use config::Config;
-use rib::{Slice, WeakChunk};
+use rib::{Chunk, SessionId, Slice, WeakChunk};
 
 use super::*;
 use crate::bus::Threads;
-use crate::messages::EncodedOrder;
+use crate::messages::{EncodedOrder, Offer};
 use crate::sessions::session::tests::CONFIG;
 
 const SLOT: SlotId = SlotId(0);
@@ -56,6 +56,7 @@ impl End {
             number,
             slices: vec![Slice { chunk, start, end }],
             adj_rib_out: None,
+            sent_ahead: Default::default(),
         })));
         weak
     }
@@ -99,6 +100,7 @@ fn a_standby_whose_sessions_are_stuck_takes_in_only_so_much_output() {
             order,
             ticket,
             left_bytes: 0,
+            is_for_joiner: false,
         }));
     }
     for _ in 0..4 * UNREAD_BYTES / mesh::FRAME_BYTES {
@@ -129,6 +131,7 @@ fn a_standby_keeps_only_its_share_of_the_chunks_in_an_owners_cache() {
             order,
             ticket,
             left_bytes: 0,
+            is_for_joiner: false,
         }));
         for _ in 0..CHUNK_BYTES / mesh::FRAME_BYTES {
             a.send_to(&mut b);
@@ -156,6 +159,7 @@ fn a_returning_node_must_yield_only_while_slots_wait_for_a_standbys_link_that_ha
                 order,
                 ticket: None,
                 left_bytes: 0,
+                is_for_joiner: false,
             }));
             a.stage.flush(a.now);
             a.now += Duration::from_millis(round_trip_ms);

@@ -104,7 +104,7 @@ impl Script {
 }
 
 /// P3 for the large tables.
-fn holds_all_bulk(world: &World, except: &[usize]) -> Verdict {
+pub(super) fn holds_all_bulk(world: &World, except: &[usize]) -> Verdict {
     let judged = world.peers.iter().filter(|it| !except.contains(&it.number));
     for client in judged.filter(|it| !it.profile.extras.refuses_bulk) {
         let others = world.peers.iter().filter(|it| it.number != client.number);

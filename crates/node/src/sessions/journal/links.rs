@@ -8,7 +8,9 @@ use super::order::Order;
 use super::record::Batch;
 use crate::bus::Bus;
 use crate::flow::copying::Pauses;
-use crate::messages::{Demand, EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
+use crate::messages::{
+    Demand, EncodedOrder, Offer, Receipt, SentAhead, Shipment, Ticket, ToReplication,
+};
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -18,6 +20,8 @@ pub(crate) struct Links {
     last_ticket: Ticket,
     gauges: BTreeMap<NodeId, Gauge>,
     messages: Vec<ToReplication>,
+    /// Of the offers that have been taken in this step.
+    recorded: Vec<SentAhead>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +46,12 @@ impl Default for Gauge {
 
 impl Links {
     /// Sends an order whose receipt is awaited. Without a channel, none ever comes.
-    pub(super) fn send(&mut self, to: NodeId, order: EncodedOrder, left_bytes: usize) -> Ticket {
+    pub(super) fn send(
+        &mut self,
+        (to, is_for_joiner): (NodeId, bool),
+        order: EncodedOrder,
+        left_bytes: usize,
+    ) -> Ticket {
         let gauge = self.gauges.entry(to).or_default();
         gauge.free_bytes = gauge.free_bytes.saturating_sub(order.body.len());
         if gauge.free_bytes == 0 {
@@ -56,19 +65,37 @@ impl Links {
             order,
             ticket: Some(self.last_ticket),
             left_bytes,
+            is_for_joiner,
         }));
         self.last_ticket
     }
 
     /// Sends an order that nobody waits for.
-    pub(super) fn ship(&mut self, to: NodeId, order: EncodedOrder) {
+    pub(super) fn ship(&mut self, (to, is_for_joiner): (NodeId, bool), order: EncodedOrder) {
         self.messages.push(ToReplication::Ship(Shipment {
             to,
             seen: self.seen,
             order,
             ticket: None,
             left_bytes: 0,
+            is_for_joiner,
         }));
+    }
+
+    /// Keeps the chunks of an offer pinned until this step's orders have been queued.
+    pub(crate) fn note_recorded(&mut self, sent_ahead: SentAhead) {
+        self.recorded.push(sent_ahead);
+    }
+
+    /// Has the chunks of an offer sent ahead again, to the replicas that the slot has now.
+    pub(crate) fn send_back(&mut self, mut offer: Box<Offer>) {
+        // The end of the stream may already be on its way here, and an invitation must not follow that.
+        (offer.invitation, offer.sent_ahead) = (None, SentAhead::default());
+        self.messages.push(ToReplication::Offer(offer));
+    }
+
+    pub(super) fn send_ahead_to(&mut self, slot: SlotId, joiner: Holder) {
+        self.messages.push(ToReplication::SendAheadTo(slot, joiner));
     }
 
     /// It has taken effect when the receipt for any later order comes.
@@ -79,7 +106,7 @@ impl Links {
 
     /// Sends a standby's report, or a last owner's, to the owner of its slot.
     pub(crate) fn tell_owner(&mut self, id: SlotId, slot: &cluster::Slot, order: Order<&Batch>) {
-        self.ship(slot.owner, order.encode(id, slot.epoch));
+        self.ship((slot.owner, false), order.encode(id, slot.epoch));
     }
 
     pub(crate) fn handle_receipt(&mut self, receipt: &Receipt) {
@@ -131,5 +158,8 @@ impl Links {
 
     pub(crate) fn give_out(&mut self, bus: &mut Bus) {
         (self.messages.drain(..)).for_each(|message| bus.tell_replication(message));
+        if !self.recorded.is_empty() {
+            bus.tell_replication(ToReplication::Recorded(std::mem::take(&mut self.recorded)));
+        }
     }
 }

@@ -7,20 +7,25 @@ use hashbrown::HashMap;
 use rib::{Chunk, SessionId, ShardId, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::Holdings;
 use super::record::{Batch, Record, translate};
 use crate::messages::{EncodedOrder, INLINE_BYTES};
 
 /// What an owner tells a copy of one slot, or a copy its owner. `B` is a batch, in whichever form.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order<B = Batch> {
-    /// A new owner's first word to a standby: its tail, which follows batch `committed`.
-    Resume { committed: u64, tail: Vec<B> },
+    /// A new owner's first word to a standby: `tail` replaces all after batch `kept`.
+    Resume {
+        committed: u64,
+        kept: u64,
+        tail: Vec<(Epoch, B)>,
+    },
     /// Its first word to a joiner: records that rebuild the sessions as of batch `committed`.
     Base {
         joiner: Holder,
         committed: u64,
         sessions: B,
-        tail: Vec<B>,
+        tail: Vec<(Epoch, B)>,
     },
     /// Some of a session's routes in one shard, for a joiner. The first replace all that it has there.
     Routes {
@@ -37,6 +42,8 @@ pub(crate) enum Order<B = Batch> {
     },
     /// All batches up to this one have committed.
     Commit(u64),
+    /// From a standby: its first word to a new owner.
+    Holds(Holdings),
     /// From a copy: all the sessions whose input comes faster than it can parse.
     Behind(Vec<SessionId>),
     /// From a copy: its parser has failed on this session, whose routes it has lost.
@@ -52,9 +59,14 @@ pub(crate) enum Order<B = Batch> {
 impl<B> Order<B> {
     fn map<C>(self, mut f: impl FnMut(B) -> C) -> Order<C> {
         match self {
-            Order::Resume { committed, tail } => Order::Resume {
+            Order::Resume {
                 committed,
-                tail: tail.into_iter().map(f).collect(),
+                kept,
+                tail,
+            } => Order::Resume {
+                committed,
+                kept,
+                tail: tail.into_iter().map(|(epoch, it)| (epoch, f(it))).collect(),
             },
             Order::Base {
                 joiner,
@@ -65,7 +77,7 @@ impl<B> Order<B> {
                 joiner,
                 committed,
                 sessions: f(sessions),
-                tail: tail.into_iter().map(f).collect(),
+                tail: tail.into_iter().map(|(epoch, it)| (epoch, f(it))).collect(),
             },
             Order::Routes {
                 session,
@@ -88,6 +100,7 @@ impl<B> Order<B> {
                 batch: f(batch),
             },
             Order::Commit(committed) => Order::Commit(committed),
+            Order::Holds(holdings) => Order::Holds(holdings),
             Order::Applied(batch) => Order::Applied(batch),
             Order::HasPast(joiner) => Order::HasPast(joiner),
             Order::Stored(joiner) => Order::Stored(joiner),

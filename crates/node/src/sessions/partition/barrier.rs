@@ -13,7 +13,6 @@ use cluster::SlotId;
 use rib::SessionId;
 
 use super::Slots;
-use super::copy::ReplicaRole;
 use super::owner::Stage;
 use crate::sessions::session::Session;
 
@@ -72,8 +71,7 @@ impl Slots {
         self.owned
             .ready()
             .all(|owner| owner.stage == Stage::Serving)
-            && !(self.copies.ready())
-                .any(|copy| matches!(copy.role, ReplicaRole::TakingOver { .. }))
+            && !(self.copies.ready()).any(|copy| copy.role.is_new_owner())
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

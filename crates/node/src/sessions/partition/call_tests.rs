@@ -166,7 +166,7 @@ impl Call {
         copy.follow(
             slot,
             slots.view.slot(slot),
-            true,
+            (slots.view.me, true),
             &slots.passes,
             &mut slots.links,
         );

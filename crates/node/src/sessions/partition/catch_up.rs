@@ -11,6 +11,7 @@
 //! Meanwhile the joiner fetches what peers hold and its Loc-RIB no longer has. It counts only after that.
 //!
 //! Members stay in their streams throughout. The journal carries their slices until the joiner is sent the passes.
+//! Commits wait for it last of all, when no order for it names a chunk that it lacks (I12).
 //!
 //! A copy that was only suspended has all that, and takes just the last steps once it answers again.
 
@@ -50,9 +51,10 @@ pub(super) struct CatchUp {
     /// How many have come back since the last step.
     returned: usize,
     last: Ticket,
-    /// Each ends once `last` has left, but for `Suspended` and `Awaited`, which wait for it to arrive.
+    /// Each ends once `last` has left, but for `Suspended`, `Members` and `Awaited`, which wait for it to arrive.
     stage: CopyStage,
     has_past: bool,
+    is_given_up: bool,
 }
 
 impl CatchUp {
@@ -70,6 +72,7 @@ impl CatchUp {
             last: first,
             stage,
             has_past: false,
+            is_given_up: false,
         }
     }
 
@@ -90,10 +93,14 @@ enum CopyStage {
     Routes,
     /// The batches that have piled up behind the routes, and that no KEEPALIVE may wait for (I12).
     Backlog,
+    /// The joiner is sent the passes, and has yet to hear of the latest members.
+    Members,
+    /// Members wait for it, with each pass after this one.
+    Passes(Ticket),
+    /// The batches with their slices of the earlier passes.
+    Slices,
     /// Commits wait for the joiner.
     Awaited,
-    /// Members wait for it too, with each pass after this one.
-    Passes(Ticket),
 }
 
 impl Owner {
@@ -139,38 +146,18 @@ impl Owner {
                 now,
             );
             busy.extend((!catch_up.sessions.is_empty()).then_some(joiner.node));
-            while catch_up.sessions.is_empty() && self.followers.has_sent(joiner, catch_up.last) {
-                let (stage, last) = match catch_up.stage {
-                    CopyStage::Routes if !catch_up.has_past => break,
-                    CopyStage::Suspended | CopyStage::Awaited
-                        if !self.followers.has_delivered(joiner, catch_up.last) =>
-                    {
-                        break;
-                    }
-                    CopyStage::Suspended | CopyStage::Routes => {
-                        (CopyStage::Backlog, self.followers.pace_by(joiner))
-                    }
-                    CopyStage::Backlog => {
-                        (CopyStage::Awaited, self.followers.wait_for(joiner, links))
-                    }
-                    CopyStage::Awaited => {
-                        self.followers.begin_switch(joiner, passes.last());
-                        self.sessions
-                            .iter_mut()
-                            .for_each(Session::decline_invitation);
-                        (CopyStage::Passes(passes.last()), catch_up.last)
-                    }
-                    CopyStage::Passes(_) => break,
-                };
-                (catch_up.stage, catch_up.last) = (stage, catch_up.last.max(last));
+            if self.followers.is_hopeless(joiner)
+                && !std::mem::replace(&mut catch_up.is_given_up, true)
+            {
+                requests.extend([Request::Damaged {
+                    generation: view.map.generation,
+                    slot: self.id(),
+                    holder: joiner,
+                }]);
             }
-            let CopyStage::Passes(last) = catch_up.stage else {
-                return true;
-            };
-            if !self.record_passes(last, passes) {
+            if !self.advance(catch_up, links, passes) {
                 return true;
             }
-            self.followers.end_switch(joiner, last);
             let (slot, epoch) = (self.id(), self.followers.epoch);
             requests.extend([Request::Synced {
                 generation: view.map.generation,
@@ -182,6 +169,45 @@ impl Owner {
         });
         self.catch_ups = catch_ups;
         more
+    }
+
+    /// Takes the steps after the routes that are due. Returns whether the copy is whole.
+    fn advance(&mut self, catch_up: &mut CatchUp, links: &mut Links, passes: &Passes) -> bool {
+        let joiner = catch_up.joiner;
+        while catch_up.sessions.is_empty() && self.followers.has_sent(joiner, catch_up.last) {
+            let (stage, last) = match catch_up.stage {
+                CopyStage::Routes if !catch_up.has_past => break,
+                CopyStage::Suspended | CopyStage::Members | CopyStage::Awaited
+                    if !self.followers.has_delivered(joiner, catch_up.last) =>
+                {
+                    break;
+                }
+                CopyStage::Suspended | CopyStage::Routes => {
+                    (CopyStage::Backlog, self.followers.pace_by(joiner, links))
+                }
+                CopyStage::Backlog => (
+                    CopyStage::Members,
+                    self.followers.send_passes_to(joiner, links),
+                ),
+                CopyStage::Members => {
+                    self.followers.begin_switch(joiner, passes.last());
+                    (self.sessions.iter_mut()).for_each(Session::decline_invitation);
+                    (CopyStage::Passes(passes.last()), catch_up.last)
+                }
+                CopyStage::Passes(last) if !self.record_passes(last, passes) => break,
+                CopyStage::Passes(last) => {
+                    (CopyStage::Slices, self.followers.end_switch(joiner, last))
+                }
+                CopyStage::Slices => {
+                    // It alone has those slices, so it must apply them before another owner can replace its tail.
+                    self.followers.tell_commit(&self.journal, links);
+                    (CopyStage::Awaited, self.followers.wait_for(joiner, links))
+                }
+                CopyStage::Awaited => return true,
+            };
+            (catch_up.stage, catch_up.last) = (stage, catch_up.last.max(last));
+        }
+        false
     }
 
     pub(super) fn handle_has_past(&mut self, joiner: Holder) {

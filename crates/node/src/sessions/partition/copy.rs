@@ -15,7 +15,7 @@ use super::streams;
 use super::untold::Found;
 use crate::messages::feed::{Cause, Feed, Read};
 use crate::sessions::feeder::Feeder;
-use crate::sessions::journal::{Batch, Followers, Journal, Links, Order, Record};
+use crate::sessions::journal::{Batch, Followers, Holdings, Journal, Links, Order, Record};
 use crate::sessions::passes::Passes;
 use crate::sessions::session::{Event, Replica};
 
@@ -40,14 +40,31 @@ pub(crate) struct SlotReplica {
 pub(super) enum ReplicaRole {
     /// It has heard nothing from the present owner, or is itself an owner out of service.
     Waiting,
+    /// As a standby, it has told the owner of this epoch what it holds.
+    Reported(Epoch),
     /// It follows the owner of this epoch.
     Following(Epoch),
+    /// It is the new owner, and waits for the standbys to say what they hold.
+    Comparing {
+        epoch: Epoch,
+        holdings: BTreeMap<NodeId, Holdings>,
+        reads: VecDeque<Read>,
+    },
     /// It is the new owner, and waits for the standbys to hold its tail.
     TakingOver {
         followers: Followers,
         /// Reads that have come meanwhile.
         reads: VecDeque<Read>,
     },
+}
+
+impl ReplicaRole {
+    pub(super) fn is_new_owner(&self) -> bool {
+        matches!(
+            self,
+            ReplicaRole::Comparing { .. } | ReplicaRole::TakingOver { .. }
+        )
+    }
 }
 
 impl SlotReplica {
@@ -71,7 +88,7 @@ impl SlotReplica {
         &mut self,
         id: SlotId,
         placement: &cluster::Slot,
-        mine: bool,
+        (me, mine): (NodeId, bool),
         passes: &Passes,
         links: &mut Links,
     ) {
@@ -82,17 +99,55 @@ impl SlotReplica {
             {
                 followers.follow(placement);
             }
-            ReplicaRole::Following(epoch) if *epoch == placement.epoch => {}
+            ReplicaRole::Comparing { epoch, .. } if mine && *epoch == placement.epoch => {}
+            ReplicaRole::Reported(epoch) | ReplicaRole::Following(epoch)
+                if *epoch == placement.epoch => {}
             _ if mine => {
-                self.end_memberships(passes);
-                let followers = Followers::begin(id, placement, &self.journal, links);
-                self.role = ReplicaRole::TakingOver {
-                    followers,
+                self.role = ReplicaRole::Comparing {
+                    epoch: placement.epoch,
+                    holdings: BTreeMap::new(),
                     reads: VecDeque::new(),
                 };
             }
+            _ if placement.standbys.iter().any(|it| it.node == me) => {
+                links.tell_owner(id, placement, Order::Holds(self.holdings(passes)));
+                self.role = ReplicaRole::Reported(placement.epoch);
+            }
             _ => self.role = ReplicaRole::Waiting,
         }
+        self.resume_if_compared(id, placement, passes, links);
+    }
+
+    /// Begins a new owner's epoch, once it knows what all standbys have of its tail and its passes.
+    pub(super) fn resume_if_compared(
+        &mut self,
+        id: SlotId,
+        placement: &cluster::Slot,
+        passes: &Passes,
+        links: &mut Links,
+    ) {
+        let ReplicaRole::Comparing { holdings, .. } = &self.role else {
+            return;
+        };
+        let mut standbys = placement.standbys.iter();
+        if !standbys.all(|it| holdings.contains_key(&it.node)) && self.may_be_ahead(passes) {
+            return;
+        }
+        let role = std::mem::replace(&mut self.role, ReplicaRole::Waiting);
+        let ReplicaRole::Comparing {
+            holdings, reads, ..
+        } = role
+        else {
+            unreachable!("it was just matched");
+        };
+        let standbys = (placement.standbys.iter()).filter_map(|it| holdings.get(&it.node));
+        let standbys = Vec::from_iter(standbys);
+        let shared = standbys.iter().map(|it| it.last_shared_with(&self.journal));
+        let shared = shared.min().unwrap_or(self.journal.last());
+        self.journal.truncate(shared);
+        self.end_memberships(placement.epoch, passes, &standbys);
+        let followers = Followers::begin(id, placement, (&self.journal, shared), links);
+        self.role = ReplicaRole::TakingOver { followers, reads };
     }
 
     /// Applies what a new owner's standbys now hold. Returns whether it is ready to take over,
@@ -144,12 +199,13 @@ impl SlotReplica {
         let following =
             matches!(self.role, ReplicaRole::Following(epoch) if epoch == placement.epoch);
         match order {
-            Order::Resume { committed, tail }
-                if (placement.standbys.iter().chain(&placement.lagging))
-                    .any(|it| it.node == me) =>
-            {
+            Order::Resume {
+                committed,
+                kept,
+                tail,
+            } if (placement.standbys.iter().chain(&placement.lagging)).any(|it| it.node == me) => {
                 self.commit(committed, passes, deferred_free);
-                self.journal.adopt(committed, tail);
+                self.journal.adopt(kept, tail);
                 (self.role, self.behind) = (ReplicaRole::Following(placement.epoch), None);
             }
             Order::Base {
@@ -190,10 +246,15 @@ impl SlotReplica {
             } if following => {
                 self.commit(committed, passes, deferred_free);
                 assert_eq!(number, self.journal.last() + 1, "a channel loses nothing");
-                self.journal.append(batch);
+                self.journal.append(placement.epoch, batch);
             }
             Order::Commit(committed) if following => {
                 _ = self.commit(committed, passes, deferred_free)
+            }
+            Order::Holds(theirs) => {
+                if let ReplicaRole::Comparing { holdings, .. } = &mut self.role {
+                    holdings.insert(from, theirs);
+                }
             }
             Order::Behind(sessions) => {
                 if let ReplicaRole::TakingOver { followers, .. } = &mut self.role {
@@ -254,7 +315,7 @@ impl SlotReplica {
                     };
                     let event = Event::of_record(&replica.phase, &record);
                     found.extend(event.map(|it| (number, replica.peer(), it)));
-                    if let Record::Followed(next) = record {
+                    if let Record::Followed(next) | Record::Left(Some(next)) = record {
                         streams::follow(replica, next, passes);
                     }
                     replica.apply(record);

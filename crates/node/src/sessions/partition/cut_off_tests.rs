@@ -442,12 +442,14 @@ fn an_end_that_the_next_owner_commits_is_taken_for_a_cut_off() {
     let mut owner = slots.owned.remove(slot).unwrap();
     owner.sessions.push(taken_over(Vec::new(), now));
     let end = Record::Phase(Box::new(Phase::Closing("cleared".into())));
-    owner.journal.append(vec![(SessionId(1), end)]);
+    owner
+        .journal
+        .append(owner.followers.epoch, vec![(SessionId(1), end)]);
     let mut copy = owner.step_down(now);
     copy.follow(
         slot,
         slots.view.slot(slot),
-        true,
+        (slots.view.me, true),
         &slots.passes,
         &mut slots.links,
     );

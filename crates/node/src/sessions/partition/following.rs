@@ -102,7 +102,7 @@ impl Slots {
                 self.links
                     .tell_owner(id, self.view.slot(id), Order::Behind(behind));
             }
-            is_at_rest && !matches!(copy.role, ReplicaRole::TakingOver { .. })
+            is_at_rest && !copy.role.is_new_owner()
         });
         purging == 0 || self.unparsed_bytes > 0
     }

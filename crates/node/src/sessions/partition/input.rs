@@ -1,6 +1,5 @@
 //! What the slots are told: new maps, packets, and the messages of other stages.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -102,7 +101,13 @@ impl Slots {
             if placement.new_copies().any(is_named_anew) {
                 copy.role = ReplicaRole::Waiting;
             }
-            copy.follow(id, placement, mine, &self.passes, &mut self.links);
+            copy.follow(
+                id,
+                placement,
+                (view.me, mine),
+                &self.passes,
+                &mut self.links,
+            );
             self.copies.insert(id, copy);
         }
     }
@@ -214,7 +219,8 @@ impl Slots {
                     placement,
                     &self.passes,
                     &mut self.deferred_free,
-                )
+                );
+                copy.resume_if_compared(id, placement, &self.passes, &mut self.links);
             }
             _ => {}
         }
@@ -223,7 +229,7 @@ impl Slots {
     pub(in crate::sessions) fn handle_receipt(&mut self, receipt: &Receipt) {
         self.links.handle_receipt(receipt);
         for &news in &receipt.slots {
-            if let Some((followers, _)) = self.leading(news.slot) {
+            if let Some(followers) = self.followers(news.slot) {
                 followers.handle_receipt(receipt.node, news);
             }
         }
@@ -232,24 +238,27 @@ impl Slots {
     /// A node that holds a shard wants to hear from a slot. It asks again in each epoch of the slot, and
     /// would take a second answer for that of a later read (I7).
     pub(in crate::sessions) fn handle_read(&mut self, (slot, epoch): (SlotId, Epoch), read: Read) {
-        if let Some((_, reads)) = self.leading(slot).filter(|(it, _)| it.epoch == epoch) {
-            reads.push_back(read);
-        }
-    }
-
-    /// What a slot of ours has both before and after it has been taken over.
-    fn leading(&mut self, slot: SlotId) -> Option<(&mut Followers, &mut VecDeque<Read>)> {
-        match (
-            self.owned.get_mut(slot),
-            self.copies.get_mut(slot).map(|it| &mut it.role),
-        ) {
+        let role = self.copies.get_mut(slot).map(|it| &mut it.role);
+        let (ours, reads) = match (self.owned.get_mut(slot), role) {
             (
                 Some(Owner {
                     followers, reads, ..
                 }),
                 _,
             )
-            | (_, Some(ReplicaRole::TakingOver { followers, reads })) => Some((followers, reads)),
+            | (_, Some(ReplicaRole::TakingOver { followers, reads })) => (followers.epoch, reads),
+            (_, Some(ReplicaRole::Comparing { epoch, reads, .. })) => (*epoch, reads),
+            _ => return,
+        };
+        reads.extend((ours == epoch).then_some(read));
+    }
+
+    /// Those of a slot of ours, both before and after it has been taken over.
+    fn followers(&mut self, slot: SlotId) -> Option<&mut Followers> {
+        let role = self.copies.get_mut(slot).map(|it| &mut it.role);
+        match (self.owned.get_mut(slot), role) {
+            (Some(Owner { followers, .. }), _)
+            | (_, Some(ReplicaRole::TakingOver { followers, .. })) => Some(followers),
             _ => None,
         }
     }

@@ -598,6 +598,7 @@ fn offer(pair: &mut Pair) {
             number: session.last_want(),
             slices: vec![Chunk::new(vec![0; 64].into()).into()],
             adj_rib_out: Some(AdjRibOut::default()),
+            sent_ahead: Default::default(),
         }));
     }
 }
@@ -687,7 +688,7 @@ fn the_end_of_a_session_is_told_once_whenever_its_slot_moves() {
 fn a_record_that_does_not_fit_ends_no_node_and_at_most_its_session() {
     for (is_stray, record) in [
         (false, Record::Followed(7)),
-        (false, Record::Left(Vec::new())),
+        (false, Record::Left(None)),
         (false, Record::Inherited(rib::SessionId(99))),
         (true, Record::PeerFin),
     ] {

@@ -323,7 +323,7 @@ impl Owner {
             _ => self.followers.room_for_input(wanted, links).div_ceil(count),
         };
         if gate < Gate::Sealing {
-            self.take_offers(self.followers.room_for_output(links));
+            self.take_offers(links);
         }
         let (mut next, mut left_bytes) = (0, 0);
         while let Some(at) = self.sessions.next_ready(next) {
@@ -361,12 +361,14 @@ impl Owner {
     }
 
     /// A crowded link leaves room for only one or two at a time, so sessions take turns.
-    fn take_offers(&mut self, mut room_bytes: usize) {
+    fn take_offers(&mut self, links: &mut Links) {
+        let mut room_bytes = self.followers.room_for_output(links);
         let mut rotation = Rotation::from(self.writes_first);
         while room_bytes > 0
             && let Some(at) = rotation.next(|at| self.sessions.next_ready(at))
         {
-            room_bytes = room_bytes.saturating_sub(self.sessions[at].take_offer());
+            room_bytes =
+                room_bytes.saturating_sub(self.sessions[at].take_offer(&self.followers, links));
             if room_bytes == 0 {
                 self.writes_first = at + 1;
             }

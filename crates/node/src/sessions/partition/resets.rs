@@ -72,8 +72,8 @@ fn likely_positions(
                 ends.extend((sent > 0).then_some(ends[ends.len() - 1] + sent));
                 place.iter_mut().for_each(|it| it.next = it.next.max(*next));
             }
-            // A new owner has left with all the passes that it holds.
-            Record::Left(rest) if rest.is_empty() => place = None,
+            // A new owner has left with passes that may not have been sent.
+            Record::Left(None) => place = None,
             // The others have not seen that Cease, and may be anywhere before its end.
             Record::Phase(phase) if is_apart && phase.is_closing() && ends.len() > 1 => {
                 ends.pop();

@@ -1,7 +1,8 @@
 //! A slot's part in [streams](crate::messages::stream): as their members' owner, as a standby, and at a takeover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use cluster::Epoch;
 use rib::{LogIndex, Slice};
 
 use super::Slots;
@@ -9,7 +10,7 @@ use super::copy::SlotReplica;
 use super::owner::Owner;
 use crate::messages::Ticket;
 use crate::messages::stream::{Pass, Place};
-use crate::sessions::journal::{Batch, Journal, Links, Record};
+use crate::sessions::journal::{Batch, Holdings, Journal, Links, Record};
 use crate::sessions::passes::{Change, Passes};
 use crate::sessions::session::{Replica, Session};
 
@@ -54,12 +55,8 @@ impl Slots {
     pub(super) fn drop_unneeded_passes(&mut self) {
         let mut passes = std::mem::take(&mut self.passes);
         let owned = self.owned.values().map(|it| &it.journal);
-        let tails =
-            (owned.chain(self.copies.values().map(|it| &it.journal))).flat_map(Journal::unapplied);
-        let joining = tails.filter_map(|(_, record)| match record {
-            Record::Joined(place) => Some(*place),
-            _ => None,
-        });
+        let journals = owned.chain(self.copies.values().map(|it| &it.journal));
+        let joining = journals.flat_map(joining);
         let places = self.summaries(
             |it| &it.places,
             |all| {
@@ -134,8 +131,36 @@ impl Owner {
 }
 
 impl SlotReplica {
-    /// Ends each membership with all the passes that this node holds. It was a standby for every one that was sent (I2).
-    pub(super) fn end_memberships(&mut self, passes: &Passes) {
+    /// The places that its journal names, in the applied part and the tail.
+    fn places(&self) -> impl Iterator<Item = Place> {
+        let applied = self.replicas.iter().filter_map(|it| it.place);
+        applied.chain(joining(&self.journal))
+    }
+
+    /// Whether it has a batch or a pass that another copy may lack.
+    pub(super) fn may_be_ahead(&self, passes: &Passes) -> bool {
+        self.journal.applied() < self.journal.last()
+            || self.places().any(|it| passes.after(it).next().is_some())
+    }
+
+    pub(super) fn holdings(&self, passes: &Passes) -> Holdings {
+        let streams = BTreeSet::from_iter(self.places().map(|it| it.stream));
+        let runs = |stream| {
+            passes
+                .runs(stream)
+                .into_iter()
+                .map(move |run| (stream, run))
+        };
+        Holdings::new(&self.journal, streams.into_iter().flat_map(runs).collect())
+    }
+
+    /// Ends each membership with the passes that this node and all `standbys` hold. Those include every one that was sent (I2).
+    pub(super) fn end_memberships(
+        &mut self,
+        epoch: Epoch,
+        passes: &Passes,
+        standbys: &[&Holdings],
+    ) {
         let applied =
             (self.replicas.iter()).map(|it| (it.id, (it, it.place, it.adj_rib_out.clone())));
         let mut all = BTreeMap::from_iter(applied);
@@ -151,17 +176,34 @@ impl SlotReplica {
         let mut batch = Vec::new();
         for (id, (replica, place, adj_rib_out)) in all {
             let Some(place) = place else { continue };
-            let rest = passes.after(place).map(|(pass, _)| slices(pass, replica));
-            batch.push((id, Record::Left(rest.collect())));
-            if let Some((last, _)) = passes.after(place).last() {
-                let (pieces, delta) = (Vec::new(), last.adj_rib_out.since(&adj_rib_out));
-                batch.push((id, Record::Output { pieces, delta }));
-            }
+            let first_lacked = standbys.iter().map(|it| it.first_lacked(place)).min();
+            let rest = Vec::from_iter(between(
+                passes,
+                Some(place),
+                first_lacked.unwrap_or(u64::MAX),
+            ));
+            let Some(last) = rest.last() else {
+                batch.push((id, Record::Left(None)));
+                continue;
+            };
+            let taken = rest.iter().map(|pass| slices(pass, replica));
+            batch.push((id, Record::Took(place.next, taken.collect())));
+            batch.push((id, Record::Left(Some(last.header.number + 1))));
+            let (pieces, delta) = (Vec::new(), last.adj_rib_out.since(&adj_rib_out));
+            batch.push((id, Record::Output { pieces, delta }));
         }
         if !batch.is_empty() {
-            self.journal.append(batch);
+            self.journal.append(epoch, batch);
         }
     }
+}
+
+/// The places at which sessions join in a journal's tail.
+fn joining(journal: &Journal) -> impl Iterator<Item = Place> {
+    journal.unapplied().filter_map(|(_, record)| match record {
+        Record::Joined(place) => Some(*place),
+        _ => None,
+    })
 }
 
 fn slices(pass: &Pass, replica: &Replica) -> Vec<Slice> {

@@ -1,0 +1,43 @@
+# No commit waits for a chunk
+
+## The problem
+
+A slot's journal is one queue, and a record carries any chunk that its reader lacks. Offers waited for their chunks to cross first, so that was meant to be rare.
+It was not, in four cases, and KEEPALIVEs then waited behind up to 124 MB ([bug 3020](bugs/flow/bug-3020-forgotten-chunks.md), [bug 3021](bugs/flow/bug-3021-returning-node-ends-sessions.md)).
+
+1. A standby keeps only so many chunks, and those of waiting offers were the first to be forgotten.
+2. Chunks went ahead only to standbys, but commits also wait for a joiner at the end of its copy. They did so at once, too, if it fell 8 MiB behind.
+3. While a slot had a joiner, its journal carried the slices of passes, to the standbys as well.
+4. A new owner sent its tail and its members' last passes to both standbys. Chunks are named per link, so all crossed again.
+
+## The rule
+
+**No order that a commit waits for names a chunk of UPDATEs that its reader lacks.** Every run of the simulator asserts that, at each turn of each node.
+
+- **Offers carry a proof.** `SentAhead` names the replicas for which the chunks have left. A session takes an offer only if that names every replica that commits wait for, or are about to. Otherwise the offer goes back to replication.
+- **The proof is the pin.** Each link keeps the chunks for as long as the proof exists, which is until the record has been queued or the offer is dropped, wherever that happens.
+- **Pins fit the standby's share.** Once they fill three quarters of it, offers wait, with nothing pinned on any link, so no two wait for each other. One that adds at most a frame still passes, as do all that share chunks which are there already.
+- **Commits wait for a joiner last of all.** First chunks go ahead to it, then it is sent passes, then members record the earlier ones, and then those slices leave. Its orders take their turns with other commits from then on, and not with copies.
+  Meanwhile no session of the slot joins a stream, since a joiner that has not heard of a member drops its passes.
+- **A new owner cuts its tail.** Each standby tells it the epochs of its batches and the numbers of its passes. What one of them lacks has not committed and was not sent to a peer, so it is dropped. Each copy cuts its members' last slices from its own passes.
+
+## Why each wait ends
+
+| who waits | for what | it ends because |
+| --- | --- | --- |
+| an offer, for room | pins to be released | pinned chunks cross at their share of the link, and a slot takes offers as its queues drain |
+| an offer that went back | the same | replication has heard of the joiner before the offer, and a new map reaches the sessions before the offer returns |
+| an invitation | the joiner's last steps | these need only the link and commits that do not wait for it; a joiner that hangs is taken out or dropped |
+| a new owner | the standbys' reports | each sends one when it sees the epoch, and the log drops a standby that does not run |
+
+## Options
+
+- **Forget nothing** was the tester's trial. It confirmed the cause, and leaves the standby's memory without a bound.
+- **Names for chunks across links** would let a tail name what a standby got from the last owner. But a standby that lacks the last batches may lack their chunks too, and would have to keep a dead node's. Cutting the tail needs neither, and drops unacknowledged input as well.
+- **Moving a slot only while its tail is short** helps no death. With the cut, no move sends any tail.
+- **Declining invitations** during a joiner's last steps would have export invite again at once, in a loop, as in bug 1790. So they are held.
+
+## Cost
+
+A takeover takes half a round trip more, unless the new owner has no tail and no pass. A copy takes one round trip more.
+When the chunks in use outgrow the standby's share, some cross more than once, as before, but outside the journals.
