@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::path::Path;
 
@@ -86,6 +87,15 @@ fn filled<'a>(text: &str, secret_of: impl Fn(&str) -> Option<&'a str>) -> Result
     Ok(whole + &text[copied..])
 }
 
+/// `text` with a secret that nobody knows in the place of each hidden one.
+pub(crate) fn with_stand_ins(text: &str) -> Result<Cow<'_, str>, Error> {
+    if !text.contains(HIDDEN) {
+        return Ok(text.into());
+    }
+    let unknown = format!("'{:016x}'", RandomState::new().hash_one(text.len()));
+    filled(text, |_| Some(&unknown)).map(Cow::Owned)
+}
+
 impl Config {
     /// A new `text` with this configuration's secrets in the place of those that it hides.
     pub fn fill_in_secrets<'a>(&'a self, text: &'a str) -> Result<Cow<'a, str>, Error> {
@@ -105,13 +115,9 @@ impl Config {
     /// They stay so in its text, and none of the others must be used.
     pub fn load_for_change(path: &Path) -> Result<Config, Error> {
         Config::load_with(path, usize::MAX, |text, most_bytes| {
-            let checked = match text.contains(HIDDEN) {
-                true => filled(text, |_| Some("'unknown'"))?.into(),
-                false => Cow::Borrowed(text),
-            };
             Ok(Config {
                 text: text.to_owned(),
-                ..Config::parse_within(&checked, most_bytes)?
+                ..Config::parse_within(&with_stand_ins(text)?, most_bytes)?
             })
         })
     }
@@ -183,11 +189,15 @@ mod tests {
     }
 
     #[test]
-    fn a_shown_file_can_be_sent_but_not_run() {
+    fn a_shown_file_can_be_sent_and_start_a_node_but_not_found_a_cluster() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let shown = Config::parse(IN_FORCE).unwrap().public_text();
         std::fs::write(&file, &shown).unwrap();
         assert_eq!(Config::load_for_change(file.path()).unwrap().text(), shown);
         assert!(Config::load(file.path()).is_err());
+        // Bug 3109.
+        let texts = [Config::load_within, Config::load_old]
+            .map(|it| it(file.path(), usize::MAX).unwrap().text);
+        assert_ne!(texts[0], texts[1]);
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! Only the machine on which the operator works may have them, so they are written into the text
 //! of the configuration before it goes to the cluster. Each replaces its key on the same line,
-//! which keeps the line numbers in error messages true.
+//! which keeps the line numbers in error messages true. A comment at the end of that line keeps the names,
+//! so that `config show` can write a master copy that follows the files again.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 
 use toml::de::DeTable;
@@ -53,10 +56,22 @@ const fn password_file(section: &'static str) -> Reference {
     }
 }
 
-/// The text with the content of each file in place of its name. None is read that is longer than `most_bytes`.
-pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<String, Error> {
+/// Begins the comment. A list follows, with a name for each [`Place`] of the line, which is empty if it had none.
+const NAMES: &str = " # stratus has read ";
+
+/// A key that names a file, or that has what one could hold.
+struct Place {
+    reference: &'static Reference,
+    /// Of the key with its value.
+    span: Range<usize>,
+    /// The file, and where its name stands.
+    name: Option<(String, Range<usize>)>,
+}
+
+/// By the offset at which their line ends.
+fn places(text: &str) -> Result<BTreeMap<usize, Vec<Place>>, Error> {
     let document = DeTable::parse(text).map_err(|error| Error::from_toml(&error, text))?;
-    let mut edits = Vec::new();
+    let mut all = Vec::new();
     for reference in &REFERENCES {
         let section = document.get_ref().get(reference.section);
         let listed = section.and_then(|section| section.get_ref().as_array());
@@ -69,34 +84,154 @@ pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<Str
             .flat_map(DeTable::values)
             .filter_map(|it| it.get_ref().as_table());
         for entry in entries.iter().copied().chain(keys).chain(section) {
-            if let Some((key, value)) = entry.get_key_value(reference.key)
-                && let Some(name) = value.get_ref().as_str()
-                && !entry.contains_key(reference.becomes)
-            {
-                let path = folder.join(name);
-                let content = match path.metadata() {
-                    Ok(it) if it.len() > most_bytes as u64 => {
-                        Err("it is too long for the budget that is in force".into())
-                    }
-                    _ => (reference.read)(&path),
-                };
-                let content = content.map_err(|problem| {
-                    let mistake = Mistake {
-                        span: value.span(),
-                        problem: format!("cannot use {}: {problem}", path.display()),
-                        remedy: reference.remedy.to_owned(),
-                    };
-                    mistake.locate(text)
-                })?;
-                let span = key.span().start..value.span().end;
-                edits.push((span, format!("{} = {content}", reference.becomes)));
-            }
+            let written = [reference.becomes, reference.key].map(|it| entry.get_key_value(it));
+            let ((key, value), name) = match written {
+                [Some(content), _] if !content.1.get_ref().is_table() => (content, None),
+                [None, Some(name)] if name.1.get_ref().is_str() => {
+                    (name, name.1.get_ref().as_str())
+                }
+                _ => continue,
+            };
+            all.push(Place {
+                reference,
+                span: key.span().start..value.span().end,
+                name: name.map(|it| (it.to_owned(), value.span())),
+            });
         }
     }
-    edits.sort_by_key(|(span, _)| std::cmp::Reverse(span.start));
-    let mut whole = text.to_owned();
-    for (span, setting) in edits {
-        whole.replace_range(span, &setting);
+    all.sort_by_key(|it| it.span.start);
+    let (mut lines, mut end) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    for place in all {
+        if place.span.end > end {
+            let rest = &text[place.span.end..];
+            end = place.span.end + rest.find(['\r', '\n']).unwrap_or(rest.len());
+        }
+        lines.entry(end).or_default().push(place);
     }
-    Ok(whole)
+    Ok(lines)
+}
+
+/// `edits` are in order.
+fn edited(text: &str, edits: Vec<(Range<usize>, String)>) -> String {
+    let (mut whole, mut copied) = (String::new(), 0);
+    for (span, new) in edits {
+        whole.extend([&text[copied..span.start], &new]);
+        copied = span.end;
+    }
+    whole + &text[copied..]
+}
+
+/// The text with the content of each file in place of its name. None is read that is longer than `most_bytes`.
+pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<String, Error> {
+    let mut edits = Vec::new();
+    for (end, line) in places(text)? {
+        for Place {
+            reference,
+            span,
+            name,
+        } in &line
+        {
+            let Some((name, at)) = name else { continue };
+            let path = folder.join(name);
+            let content = match path.metadata() {
+                Ok(it) if it.len() > most_bytes as u64 => {
+                    Err("it is too long for the budget that is in force".into())
+                }
+                _ => (reference.read)(&path),
+            };
+            let content = content.map_err(|problem| {
+                let mistake = Mistake {
+                    span: at.clone(),
+                    problem: format!("cannot use {}: {problem}", path.display()),
+                    remedy: reference.remedy.to_owned(),
+                };
+                mistake.locate(text)
+            })?;
+            edits.push((span.clone(), format!("{} = {content}", reference.becomes)));
+        }
+        let names = Vec::from_iter(
+            line.iter()
+                .map(|it| it.name.as_ref().map_or("", |it| &it.0)),
+        );
+        // No comment can stand inside a string of several lines.
+        let rest = &text[line.last().map_or(end, |it| it.span.end)..end];
+        if names.iter().any(|it| !it.is_empty())
+            && !["'''", "\"\"\""].iter().any(|it| rest.contains(it))
+        {
+            edits.push((end..end, format!("{NAMES}{}", serde_json::json!(names))));
+        }
+    }
+    Ok(edited(text, edits))
+}
+
+/// A text that a cluster has, with the names of files in place of what was read from them, as far as those are in
+/// `folder`. Also returns the names of the others, whose content stays.
+pub fn with_file_names(text: &str, folder: &Path) -> Result<(String, BTreeSet<String>), Error> {
+    let (mut edits, mut missing) = (Vec::new(), BTreeSet::new());
+    for (end, line) in places(text)? {
+        let start = line.last().map_or(end, |it| it.span.end);
+        let Some((before, names)) = text[start..end].rsplit_once(NAMES) else {
+            continue;
+        };
+        let names: Vec<String> = serde_json::from_str(names).unwrap_or_default();
+        let is_missing = |name: &&String| !name.is_empty() && !folder.join(name).is_file();
+        if names.len() != line.len() || names.iter().any(|it| is_missing(&it)) {
+            missing.extend(names.iter().filter(is_missing).cloned());
+            continue;
+        }
+        for (place, name) in line.into_iter().zip(names).filter(|it| !it.1.is_empty()) {
+            let setting = format!("{} = {}", place.reference.key, toml::Value::from(name));
+            edits.push((place.span, setting));
+        }
+        edits.push((start + before.len()..end, String::new()));
+    }
+    Ok((edited(text, edits), missing))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+    use crate::Config;
+
+    const MASTER: &str = r#"router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+peer = [{ address = '10.0.0.1', password = "<hidden>", group = 'a' }, { address = '10.0.0.2', password_file = "a.key", group = 'a' }]
+[group.a]
+role = 'client'
+password_file = "a.key" # from the vault
+[prefix_set.customer]
+file = "customer.json""#;
+
+    /// Bug 3113.
+    #[test]
+    fn a_shown_text_names_the_files_that_are_beside_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name: &str, text: &str| {
+            let path = folder.path().join(name);
+            std::fs::write(&path, text).unwrap();
+            std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o600)).unwrap();
+            path
+        };
+        write("a.key", "first\n");
+        for master in [MASTER.to_owned(), MASTER.replace('\n', "\r\n") + "\r\n"] {
+            let list = write(
+                "customer.json",
+                r#"{"NN": [{"prefix": "192.0.2.0/24", "exact": true}]}"#,
+            );
+            let applied = Config::load(write("master.toml", &master.replace("<hidden>", "own")));
+            let shown = applied.unwrap().public_text();
+            assert!(shown.contains("192.0.2.0/24") && !shown.contains("first"));
+            assert_eq!(
+                with_file_names(&shown, folder.path()).unwrap(),
+                (master, [].into())
+            );
+
+            std::fs::remove_file(list).unwrap();
+            let (partial, missing) = with_file_names(&shown, folder.path()).unwrap();
+            assert_eq!(missing, ["customer.json".to_owned()].into());
+            let again = Config::load_for_change(&write("shown.toml", &partial)).unwrap();
+            assert_eq!(again.public_text(), shown);
+        }
+    }
 }

@@ -59,7 +59,11 @@ pub(crate) struct Created {
 pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
     let (drawn, file) = (ClusterId(rand::random()), &order.file);
     let from_file = || {
-        let config = Config::load(file)?;
+        // A shadow is given the secrets with the configuration that it takes over.
+        let config = match order.is_shadow {
+            true => Config::load_within(file, usize::MAX)?,
+            false => Config::load(file)?,
+        };
         crate::run::require_room(&config)
             .with_context(|| format!("{} is too long", file.display()))?;
         anyhow::Ok(DiskFile::create(

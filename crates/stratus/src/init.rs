@@ -39,7 +39,7 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
         say("Edit it, then run this again to make the certificates.");
         return Ok(());
     }
-    let config = Config::load(path)?;
+    let config = Config::load_for_change(path)?;
     let folder = &config.certificates;
     // A client of the API knows a node by its address, not by its name.
     let addresses = |node: &Node| {

@@ -125,9 +125,23 @@ pub(super) async fn confirm(
 pub(super) async fn show_text(api: &Connection, version: Option<u64>) -> anyhow::Result<()> {
     let call = api.get("/v1/config").query(ConfigQuery { version })?;
     let shown: ConfigText = call.fetch().await?;
-    api.print(&shown, |it| it.text.clone())?;
-    let output = std::fs::canonicalize("/proc/self/fd/1").ok();
-    if let Some((file, edit)) = output.filter(|it| it.is_file()).zip(shown.last_edit) {
+    let output = (std::fs::canonicalize("/proc/self/fd/1").ok()).filter(|it| it.is_file());
+    let folder = output
+        .as_deref()
+        .and_then(Path::parent)
+        .unwrap_or(Path::new("."));
+    // An earlier version is shown with what its files held then.
+    let (text, missing) = match version {
+        None => config::with_file_names(&shown.text, folder)?,
+        Some(_) => (shown.text.clone(), [].into()),
+    };
+    api.print(&shown, |_| text)?;
+    for name in missing {
+        eprintln!(
+            "{folder:?} lacks {name:?}, so this text has what was last read from that file, and will not follow it."
+        );
+    }
+    if let Some((file, edit)) = output.zip(shown.last_edit) {
         Seen::of_this_account().note_shown_into(&file, &edit);
     }
     Ok(())

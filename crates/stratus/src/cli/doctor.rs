@@ -26,7 +26,7 @@ pub(super) struct Doctor {
 pub(super) async fn doctor(api: &Connection, asked: Doctor) -> anyhow::Result<()> {
     let (diagnosis, advice) = match asked.config.zip(asked.node) {
         Some((file, name)) => {
-            let config = Config::load(&file)?;
+            let config = Config::load_for_change(&file)?;
             let node = config
                 .node(&name)
                 .with_context(|| format!("{} has no [[node]] named {name:?}", file.display()))?;
