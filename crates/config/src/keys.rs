@@ -4,11 +4,14 @@
 //! or TCP-AO. A `password` is a chain of one.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use ao::MasterKey;
 use serde::{Deserialize, Serialize};
+use toml_edit::{DocumentMut, Item, value};
 
+use crate::Config;
 use crate::check::{Checked, require, resolve};
 use crate::file::{self, At};
 use crate::secret::{HIDDEN, Secret};
@@ -87,6 +90,36 @@ impl KeyChain {
     pub fn id_of(&self, key: &Key) -> Option<u8> {
         let found = self.keys.iter().find(|it| it.1 == *key);
         self.name.as_ref().and(found).map(|it| it.0)
+    }
+}
+
+impl Config {
+    /// This earlier configuration with the keys of the `present` one that these peers use, by their ids. None of
+    /// those is preferred. None if it has no such chain, or they do not fit there.
+    pub fn with_keys_of(&self, present: &Config, used: &BTreeMap<IpAddr, u8>) -> Option<Config> {
+        let mut kept = BTreeMap::new();
+        for (&peer, &id) in used {
+            let [was, is] = [self, present].map(|it| it.peer(peer)?.group.keys.as_deref());
+            if let Some((was, is)) = was.zip(is)
+                && was.name == is.name
+                && was.key(id).is_none()
+            {
+                kept.insert((was.name.as_ref()?, id.to_string()), was.keys[0].0);
+            }
+        }
+        let edit = |document: &mut DocumentMut| {
+            let source: DocumentMut = present.text().parse().ok()?;
+            for (&(name, ref id), &preferred) in &kept {
+                let key = source.get("key_chain")?.get(name)?.get("key")?.get(id)?;
+                let mut key = key.clone().into_value().ok()?;
+                key.as_inline_table_mut()?.set_dotted(false);
+                let chain = document["key_chain"][name].as_table_like_mut()?;
+                chain.insert("preferred", value(i64::from(preferred)));
+                (chain.get_mut("key")?.as_table_like_mut()?).insert(id, Item::Value(key));
+            }
+            Some(())
+        };
+        (!kept.is_empty()).then(|| self.edit(edit).ok())?
     }
 }
 

@@ -218,3 +218,25 @@ fn a_mistake_in_a_tcp_ao_key_is_named() {
         );
     }
 }
+
+#[test]
+fn bug_3146_an_earlier_chain_takes_a_key_that_is_in_use_without_preferring_it() {
+    let layouts = [
+        "key.N.password = 'hunter-N'\n",
+        "key.N = { password = 'hunter-N' }\n",
+        "[key_chain.c.key.N]\npassword = 'hunter-N'\n",
+    ];
+    for (was, is) in layouts.iter().flat_map(|a| layouts.map(|b| (a, b))) {
+        let chain = |layout: &str, ids: &[&str]| {
+            with_chain(&String::from_iter(
+                ids.iter().map(|it| layout.replace('N', it)),
+            ))
+            .unwrap()
+        };
+        let (present, used) = (chain(is, &["1", "2", "3"]), [(PEER, 2)].into());
+        let kept = chain(was, &["1"]).with_keys_of(&present, &used).unwrap();
+        assert_eq!(secrets(&kept), secrets(&signed_with("2=1 1=2")));
+        let full = chain(was, &["1", "4", "5"]);
+        assert!(full.with_keys_of(&present, &used).is_none());
+    }
+}

@@ -107,6 +107,8 @@ pub struct History {
     /// How often routes have expired since, each time with a number of the log's but no version here.
     #[serde(skip_serializing_if = "Option::is_none")]
     expiries: Option<u64>,
+    /// The last version that did more than give or take back orders, or tokens.
+    pub(crate) last_other_change: u64,
     /// The newest first. An empty text is the same as that of the version after it.
     earlier: VecDeque<(Revision, String)>,
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
@@ -217,6 +219,7 @@ impl History {
         History {
             revision: Some(entry.revision(version + 1)),
             expiries: None,
+            last_other_change: version + 1,
             time_s: Some(entry.time_s),
             comment: entry.comment,
             by: None,
@@ -447,6 +450,7 @@ pub fn taken_over(
     let mut history = history.after_repeat(theirs.version, entry);
     (history.revision, history.by) = (Some(revision), Some(by));
     history.set_held(history.held(&config));
+    history.last_other_change = version + 1;
     (history.former, history.has_all_former) = (own_history.former, own_history.has_all_former);
     for (_, text) in history.earlier.iter_mut().filter(|it| !it.1.is_empty()) {
         *text = with_our_nodes(text)?;

@@ -12,15 +12,45 @@ use config::{Config, Order, Orders};
 
 use crate::authorship::Authorship;
 use crate::history::History;
-use crate::revisions::{Refused, Running};
+use crate::revisions::{Proposal, Refused, Running};
 
-/// The orders that a file or an earlier version lists, less the routes whose time is over.
-pub fn wanted_by(config: &Config, now: Duration) -> Orders {
-    let mut orders = config.orders();
-    for key in config.expired_routes(now) {
-        orders.remove(&Order::Route(key.clone()));
+/// The orders that a file or an earlier version lists.
+pub struct Wanted {
+    orders: Orders,
+    ends: BTreeMap<Order, Duration>,
+}
+
+impl Wanted {
+    /// Those of this text.
+    pub fn by(config: &Config) -> Wanted {
+        let routes = config.routes.iter();
+        let ends = routes.filter_map(|(key, it)| Some((Order::Route(key.clone()), it.expires?)));
+        Wanted {
+            orders: config.orders(),
+            ends: ends.collect(),
+        }
     }
-    orders
+
+    /// Whether the time matters.
+    pub fn has_timed_routes(&self) -> bool {
+        !self.ends.is_empty()
+    }
+
+    /// Without the routes whose time is over.
+    pub fn at(&self, now: Duration) -> Orders {
+        let mut orders = self.orders.clone();
+        orders.retain(|it, _| self.ends.get(it).is_none_or(|&end| end > now));
+        orders
+    }
+}
+
+/// What was in force when a file or a rollback arrived. It may then wait, and be tried on the routes, for minutes.
+pub struct Met {
+    version: u64,
+    revision: String,
+    orders: Orders,
+    /// What its first plan has undone.
+    undone: Option<BTreeMap<Order, bool>>,
 }
 
 /// What a file or a rollback does to the orders.
@@ -66,22 +96,39 @@ impl Running {
         self.history.plan(&self.config, wanted, back_to)
     }
 
-    /// The same for a change that was checked against `met`, if only orders have changed since.
-    /// It is refused if it would undo any of that, or if it undoes a command that is no longer the last.
-    pub fn plan_orders_again(
+    /// For a change that arrives now.
+    pub fn meet(&self) -> Met {
+        Met {
+            version: self.version,
+            revision: self.history.current(self.version).revision,
+            orders: self.config.orders(),
+            undone: None,
+        }
+    }
+
+    /// The same plan for a proposal that has `met` an earlier version. Orders and tokens may have changed since,
+    /// as it leaves those alone. Not even force overwrites anything else that came while it waited.
+    pub fn plan_orders_since(
         &self,
-        (met, first): (&Running, &Plan),
+        (met, asked): (&mut Met, &Proposal),
         wanted: &Orders,
         back_to: Option<u64>,
     ) -> Result<Plan, Refused> {
         let (plan, present) = (self.plan_orders(wanted, back_to), self.config.orders());
         let is_undone = |it: &Order| plan.orders.get(it) != present.get(it);
-        let before = met.config.orders();
-        let undoes_some = (Order::differing(&before, &present).into_iter()).any(is_undone);
-        match undoes_some || plan.undone != first.undone {
-            true => Err(self.changed_meanwhile()),
-            false => Ok(plan),
+        let is_overtaken = match asked.is_exact() || asked.is_relative() {
+            true => self.history.current(self.version).revision != met.revision,
+            false => self.version > met.version && self.history.last_other_change > met.version,
+        };
+        if is_overtaken
+            || (Order::differing(&met.orders, &present).into_iter()).any(is_undone)
+            || *met.undone.get_or_insert_with(|| plan.undone.clone()) != plan.undone
+        {
+            let current = self.version;
+            let refusal = cluster::Refusal::Conflict { current };
+            return Err(Refused::Conflict(refusal.to_string()));
         }
+        Ok(plan)
     }
 
     /// Whether a command that leaves the text as it is must make a version all the same. Its author relies on

@@ -150,14 +150,13 @@ pub fn unfit(old: &Config, new: &Config, peer: &PeerInfo) -> Option<Reset> {
     })
 }
 
-/// The id of the key that a session still signs with, if `new` keeps only others of its chain.
+/// The id of the key that a session still signs with, if `new` lacks it.
 pub fn dropped_key(old: &Config, new: &Config, peer: &PeerInfo) -> Option<u8> {
     let session = peer.session.as_ref().filter(|it| it.state != "closing")?;
     let mut ids = [session.conduct.key_id, session.conduct.peer_key_id]
         .into_iter()
         .flatten();
-    let id = ids.find(|&it| Config::drops_key(old, new, peer.address, it))?;
-    (!Config::changes_terms(old, new, peer.address)).then_some(id)
+    ids.find(|&it| Config::drops_key(old, new, peer.address, it))
 }
 
 #[cfg(test)]

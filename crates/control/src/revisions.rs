@@ -87,6 +87,11 @@ impl Proposal {
             .filter(|it| !self.force && !it.may_undo && matches!(self.source, Source::Text(_)))
     }
 
+    /// Whether it means something else after any further version.
+    pub(crate) fn is_relative(&self) -> bool {
+        matches!(self.source, Source::Version(None))
+    }
+
     /// Where the change comes from.
     pub fn origin(&self) -> Origin {
         match self.source {
@@ -260,13 +265,12 @@ impl Running {
         let now = self.config.text();
         let is_as_now = |it: &Revision| self.text(it.version).is_ok_and(|it| it.0 == now);
         let (later, earlier) = all.split_at(all.iter().take_while(|it| it.version != seen).count());
-        let is_relative = matches!(asked.source, Source::Version(None));
         // A command that repeats an order keeps the text, and is the last change all the same.
         let is_no_change =
             |it: &Revision| is_as_now(it) && self.history.edits.of(&it.revision).is_none();
         if !asked.is_exact()
             && earlier.first().is_some_and(is_as_now)
-            && (!is_relative || later.iter().all(is_no_change))
+            && (!asked.is_relative() || later.iter().all(is_no_change))
         {
             return Vec::new();
         }
@@ -324,12 +328,6 @@ impl Running {
             Vec::from_iter(undone.iter().map(Undone::to_string)).join("; "),
             self.history.current(self.version).revision
         )))
-    }
-
-    /// Refuses a change that was checked against an earlier version.
-    pub fn changed_meanwhile(&self) -> Refused {
-        let current = self.version;
-        Refused::Conflict(cluster::Refusal::Conflict { current }.to_string())
     }
 
     /// Checks a proposal that leads to `new`, and says what kind of change it is.
@@ -441,6 +439,11 @@ impl Running {
             } => {
                 history.confirm_within_s = confirm_within_s;
                 history.is_rollback |= is_rollback;
+                let keeps_settings = !authorship.orders.is_empty()
+                    || text == new.text() && authorship.added_peers.is_empty();
+                if keeps_settings && !is_rollback && !self.awaits_confirmation() {
+                    history.last_other_change = self.history.last_other_change;
+                }
             }
             Terms::Rollback { has_timed_out } => {
                 (history.has_timed_out, history.is_rollback) = (has_timed_out, true)

@@ -160,7 +160,7 @@ impl World {
         self.cost += 1;
         let text = format!("{}[igp]\ndefault_cost = {}\n", crate::file(3), self.cost);
         let written = with(&self.read(&text), &self.files[which].orders);
-        let plan = (self.running).plan_orders(&wanted_by(&written, self.now), None);
+        let plan = (self.running).plan_orders(&Wanted::by(&written).at(self.now), None);
         let (new, old) = (with(&written, &plan.orders), self.running.config.clone());
         let file = File {
             name: which.to_string(),
@@ -225,7 +225,7 @@ impl World {
         let asked = (steps > 1 || self.running.history.has_timed_out).then_some(target.number);
         let (version, text) = self.running.earlier(asked).unwrap();
         let earlier = self.read(text);
-        let plan = (self.running).plan_orders(&wanted_by(&earlier, self.now), Some(version));
+        let plan = (self.running).plan_orders(&Wanted::by(&earlier).at(self.now), Some(version));
         let told = self.after_rollback(steps, &self.unexpired(target.orders), by);
         let authorship = Authorship::new(by.map(Into::into), Origin::Command);
         let new = with(&earlier, &plan.orders);

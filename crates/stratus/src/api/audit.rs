@@ -90,6 +90,9 @@ pub(super) struct Cause(pub(super) String);
 struct InHand {
     api: Api,
     entry: Action,
+    /// The token or local account alone, which a caller cannot choose.
+    account: String,
+    token_sha256: Option<String>,
     is_begun: bool,
     /// What the handler has to add to "done".
     result: Option<String>,
@@ -130,6 +133,16 @@ pub(super) fn caller() -> Option<String> {
     IN_HAND.try_with(|it| it.borrow().entry.by.clone()).ok()
 }
 
+/// Its token or local account.
+pub(super) fn account() -> Option<String> {
+    IN_HAND.try_with(|it| it.borrow().account.clone()).ok()
+}
+
+/// The hash of its named token, if it has one and is no mere reading.
+pub(super) fn token_sha256() -> Option<String> {
+    (IN_HAND.try_with(|it| it.borrow().token_sha256.clone())).ok()?
+}
+
 /// Records that the request is about to be carried out.
 pub(super) fn begin(action: &str) {
     _ = IN_HAND.try_with(|it| {
@@ -153,6 +166,9 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
         caller.name(request.extensions().get()),
         request.headers().get(AUTHOR),
     );
+    let holder = request.extensions().get::<Holder>();
+    let account = holder.map_or(&by, |it| &it.name).clone();
+    let token_sha256 = holder.and_then(|it| it.sha256.clone());
     let author = author.map(|it| String::from_utf8_lossy(it.as_bytes()).into_owned());
     by.extend(
         author
@@ -195,6 +211,8 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let in_hand = InHand {
         api,
         entry,
+        account,
+        token_sha256,
         is_begun: false,
         result: None,
     };

@@ -13,6 +13,7 @@ use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
 use control::events::Versions;
 use control::resets::Holdings;
+use control::writers::Writer;
 use futures_util::future::join_all;
 use node::Worker;
 use node::observe::{KeyRoom, PathName, RawRoute, Selection, Share, Stats};
@@ -88,9 +89,11 @@ pub(super) enum Question {
     Ages(Vec<PathName>),
     RouteHistory(super::history::copy::Ask),
     /// Whether it is this node's turn to edit the configuration.
-    MayEdit(NodeId),
+    MayEdit(Writer),
     /// Ends that turn.
-    HasEdited(NodeId),
+    HasEdited(Writer),
+    /// The time since 1970, by which the leader expires routes.
+    TimeOfDay,
     /// How far its peers have come with a change. Each thread has an answer.
     Receipt(node::receipt::Inquiry),
 }
@@ -235,8 +238,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::SecondAddress => encode(&handle.dialer.get().and_then(|it| it.second_address())),
         Question::Actions => encode(&api.trail.all()),
-        Question::MayEdit(node) => encode(&lock(&api.writers).ask(node, super::now())),
-        Question::HasEdited(node) => encode(&lock(&api.writers).leave(node)),
+        Question::MayEdit(writer) => encode(&lock(&api.writers).ask(writer, super::now())),
+        Question::HasEdited(writer) => encode(&lock(&api.writers).leave(writer)),
+        Question::TimeOfDay => encode(&super::unix_time()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::nodes::stop::obey(handle, meant).await),
     }

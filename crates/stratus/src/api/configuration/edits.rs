@@ -9,6 +9,7 @@ use cluster::Refusal;
 use config::{Config, NewNode, Order};
 use control::authorship::Authorship;
 use control::revisions::{Running, Terms, USUAL};
+use control::writers::Lane;
 
 use super::parsing::aside;
 use super::{by_command, naming};
@@ -38,16 +39,28 @@ impl Api {
     pub(super) async fn edit(
         &self,
         terms: Terms,
+        note: (String, Authorship),
+        edit: impl Fn(&Config) -> Result<Config, Failure> + Send + Sync + 'static,
+    ) -> Reply<Outcome> {
+        let lane = match terms {
+            Terms::Usual { .. } => Lane::Usual,
+            _ => Lane::Repair,
+        };
+        self.edit_in(lane, terms, note, edit).await
+    }
+
+    async fn edit_in(
+        &self,
+        lane: Lane,
+        terms: Terms,
         (comment, authorship): (String, Authorship),
         edit: impl Fn(&Config) -> Result<Config, Failure> + Send + Sync + 'static,
     ) -> Reply<Outcome> {
-        // A forced removal is the way out of trouble, and waits for no other change.
-        let is_usual = matches!(terms, Terms::Usual { .. });
         let edit = Arc::new(edit);
         let attempt = |old: Arc<Running>| {
             let (edit, note) = (edit.clone(), (comment.clone(), authorship.clone()));
             async move {
-                if is_usual {
+                if lane != Lane::Repair {
                     self.require_room(old.config.footprint, None).await?;
                 }
                 let config = old.config.clone();
@@ -58,7 +71,7 @@ impl Api {
                 self.replace(&old, &new, note, terms).await
             }
         };
-        self.edit_in_turn(is_usual, attempt).await
+        self.edit_in_turn(lane, attempt).await
     }
 }
 
@@ -94,7 +107,7 @@ pub(crate) async fn disable(
         format!("disabled peer {peer}"),
         naming(Order::Disable(peer)),
     );
-    api.edit(USUAL, note, disable).await
+    api.edit_in(Lane::Urgent, USUAL, note, disable).await
 }
 
 pub(crate) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {

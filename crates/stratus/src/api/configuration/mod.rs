@@ -2,7 +2,7 @@
 //!
 //! Every change, whether a whole file or one node more, is a new text that replaces a named
 //! version. The cluster log refuses it if that version is no longer in force, so of two changes at
-//! once, one fails. An edit is then made again (`turns`). `control::revisions` has the rules, and this gathers their inputs.
+//! once, one fails. So all take `turns`. `control::revisions` has the rules, and this gathers their inputs.
 
 pub(super) mod convergence;
 pub(crate) mod drain;
@@ -28,14 +28,16 @@ use control::RollbackTimer;
 use control::addresses::{Listening, kept_by_rollback};
 use control::authorship::{Authorship, Origin};
 use control::forecast::SMALL_CHANGE_BYTES;
-use control::orders::{Plan, wanted_by};
+use control::orders::{Plan, Wanted};
 use control::resets::diff_without_asking;
 use control::revisions::{Running, Terms, USUAL, printable_comment, require_gateways};
+use control::writers::Lane;
 use futures_util::future::{OptionFuture, join_all};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::configuration::identity::require_fitting;
+use super::configuration::own_routes::LeadersClock;
 use super::configuration::parsing::{aside, read_aside, read_new};
 use super::configuration::preview::{Extent, MOST_LOSS_PERCENT};
 use super::model::{Confirmation, Outcome, Proposal, Revision, Source, Undone};
@@ -62,8 +64,11 @@ impl Api {
         Ok(cached.insert(Arc::new(running)).clone())
     }
 
+    /// Every change begins here once it has had its turn, however long ago its token was checked.
     pub(super) async fn in_force(&self) -> Result<Arc<Running>, Failure> {
-        self.running(&self.view().await?.map)
+        let running = self.running(&self.view().await?.map)?;
+        tokens::require_unrevoked(&running)?;
+        Ok(running)
     }
 
     /// Returns once a majority has `new` on disk. The log puts a change in force before it is saved,
@@ -231,10 +236,15 @@ impl Api {
         timeout(CALL_TIMEOUT, OptionFuture::from(call)).await == Ok(Some(true))
     }
 
+    /// This takes no turn, and nor does a confirmation, as no other change is accepted during a trial.
     async fn undo(&self, unconfirmed: &Running) -> Reply<Outcome> {
         let (version, text) = unconfirmed.earlier(None)?;
-        let config = read_aside(text, Config::shared).await?;
-        let comment = format!("not confirmed in time, so rolled back to version {version}");
+        let earlier = read_aside(text, Config::shared).await?;
+        let config = (self.keep_keys_in_use(&unconfirmed.config, earlier)).await?;
+        let mut comment = format!("not confirmed in time, so rolled back to version {version}");
+        if config.text() != text {
+            comment += ", but for keys that sessions use";
+        }
         let terms = Terms::Rollback {
             has_timed_out: true,
         };
@@ -342,22 +352,21 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             "config rollback"
         });
     }
-    let met = api.in_force().await?.version;
+    let mut met = api.in_force().await?.meet();
     let most_loss = asked.allow_loss_percent.unwrap_or(MOST_LOSS_PERCENT);
     let is_tried = (asked.dry_run || from_file) && most_loss < 100;
     let _previewing = match (is_tried, from_file) {
         (false, _) => None,
         (true, true) => Some(api.previewing.lock().await),
-        (true, false) => Some(api.reading.urgently(api.previewing.lock()).await),
+        (true, false) => Some(api.reading.lanes.urgently(api.previewing.lock()).await),
     };
-    let mut turn = Some(api.reading.turn(from_file).await);
+    let lane = if from_file { Lane::Usual } else { Lane::Repair };
+    let mut place = Some(api.reading.lanes.enter(lane).await);
     let old = api.in_force().await?;
-    // Not even force overwrites a change that was made while this one waited.
-    if old.version != met && !asked.dry_run {
-        Err(Refusal::Conflict {
-            current: old.version,
-        })?;
-    }
+    let back_to = match asked.source {
+        Source::Version(version) => Some(old.earlier(version)?.0),
+        Source::Text(_) => None,
+    };
     let (mut new, comment) = match &asked.source {
         Source::Text(text) => (
             (api.read_if_it_fits(&old.config, text, read_new(&old.config))).await?,
@@ -368,7 +377,11 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
             // The timer would go back there whatever the room.
             let is_due = old.awaits_confirmation() && old.earlier(None)?.0 == version;
             let config = match is_due {
-                true => read_aside(text, Config::shared).await?,
+                true if asked.force => read_aside(text, Config::shared).await?,
+                true => {
+                    let earlier = read_aside(text, Config::shared).await?;
+                    api.keep_keys_in_use(&old.config, earlier).await?
+                }
                 false => (api.read_if_it_fits(&old.config, text, Config::shared_within)).await?,
             };
             (config, format!("rolled back to version {version}"))
@@ -380,31 +393,44 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     } else {
         (new, kept_addresses) = api.keep_addresses(&old.config, new).await?;
     }
-    let back_to = match asked.source {
-        Source::Version(version) => Some(old.earlier(version)?.0),
-        Source::Text(_) => None,
+    let (wanted, mut clock) = (Wanted::by(&new), None);
+    // Without the leader's time no route is left out, and the leader then removes those that are over.
+    if wanted.has_timed_routes() {
+        clock = api.leaders_clock().await.ok();
+    }
+    let wanted = || wanted.at(clock.map_or(Duration::ZERO, LeadersClock::now));
+    let plan = match asked.dry_run {
+        true => old.plan_orders(&wanted(), back_to),
+        false => old.plan_orders_since((&mut met, &asked), &wanted(), back_to)?,
     };
-    let plan = old.plan_orders(&wanted_by(&new, crate::clock::unix_time()), back_to);
     let new = with_orders(new, plan.orders.clone()).await?;
-    let with_kept = |mut outcome: Json<Outcome>| {
-        note_kept(&mut outcome, &plan);
-        outcome.kept_addresses = kept_addresses;
+    let with_kept = |mut outcome: Json<Outcome>, plan: &Plan| {
+        note_kept(&mut outcome, plan);
+        outcome.kept_addresses.clone_from(&kept_addresses);
         outcome
     };
     if from_file && new.text() == old.config.text() {
         if asked.is_exact() && !asked.dry_run {
             old.require_seen(&asked)?;
         }
-        return Ok(with_kept(match asked.dry_run {
+        let outcome = match asked.dry_run {
             true => outcome(&old, Diff::default(), false),
             false => api.keep(&old).await?,
-        }));
+        };
+        return Ok(with_kept(outcome, &plan));
     }
+    let mut make_way = || match &mut place {
+        Some(place) if !is_small(&new) => api.reading.lanes.preview_in(place),
+        place => *place = None,
+    };
     if asked.dry_run {
         if from_file {
             require_gateways(&old.config, &new)?;
         }
-        let mut outcome = with_kept(outcome(&old, api.diff(&old.config, &new).await?, false));
+        let mut outcome = with_kept(
+            outcome(&old, api.diff(&old.config, &new).await?, false),
+            &plan,
+        );
         if let Some(file) = asked.guarded_file() {
             let (edits, by) = (&old.history.edits, audit::caller());
             outcome.undoes = edits.undone_by(
@@ -422,7 +448,7 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         if !is_tried {
             return Ok(outcome);
         }
-        turn.take_if(|_| is_small(&new));
+        make_way();
         // A rollback is never refused for its loss.
         let most_loss = if from_file { most_loss } else { 100 };
         match api
@@ -439,31 +465,42 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     }
     let terms = old.terms(&asked, &new)?;
     old.require_none_undone(&undone_by(&asked, &old, &new).await?)?;
-    if from_file && !asked.force {
+    if !asked.force {
         api.require_dropped_keys_unused(&old.config, &new).await?;
     }
-    let authorship =
-        Authorship::new(audit::caller(), asked.origin()).with_orders(plan.undone.clone());
-    let comment = printable_comment(&asked.comment.unwrap_or(comment));
     let mut effects = None;
     if is_tried {
-        let has_made_way = turn.take_if(|_| is_small(&new)).is_some();
+        make_way();
         effects = api
             .require_little_loss([&old.config, &new], most_loss)
             .await?;
-        if has_made_way {
-            turn = Some(api.reading.turn(from_file).await);
-        }
     }
-    let mut outcome = api
-        .replace(&old, &new, (comment, authorship), terms)
-        .await?;
-    drop(turn);
+    drop(old);
+    let _place = match place {
+        Some(place) => place,
+        None => api.reading.lanes.enter(lane).await,
+    };
+    let comment = printable_comment(asked.comment.as_ref().unwrap_or(&comment));
+    let commit = |old: Arc<Running>| {
+        let plan = old.plan_orders_since((&mut met, &asked), &wanted(), back_to);
+        let (api, new, comment, with_kept) = (&api, new.clone(), comment.clone(), &with_kept);
+        let authorship = Authorship::new(audit::caller(), asked.origin());
+        async move {
+            let plan = plan?;
+            let new = with_orders(new, plan.orders.clone()).await?;
+            let note = (comment, authorship.with_orders(plan.undone.clone()));
+            Ok(with_kept(
+                api.replace(&old, &new, note, terms).await?,
+                &plan,
+            ))
+        }
+    };
+    let mut outcome = api.in_leaders_turn(lane, Instant::now(), commit).await?;
     outcome.effects = effects;
-    Ok(with_kept(outcome))
+    Ok(outcome)
 }
 
-/// Trying a change takes seconds. A `peer disable` need not wait for that, if a node has room for both.
+/// Trying a change takes seconds. Other edits need not wait for that, if a node has room for both.
 fn is_small(config: &Config) -> bool {
     config.footprint.change_bytes() <= SMALL_CHANGE_BYTES
 }
@@ -479,7 +516,7 @@ pub(super) async fn confirm(
         .await
 }
 
-/// Undoes an unconfirmed change, and removes expired routes.
+/// Undoes an unconfirmed change, and has the leader remove expired routes.
 /// Every node keeps the time, and whichever leads when it is up does the rollback. Should it not, the
 /// others try too, and the log takes only the first. A cluster that has just formed serves no peer before that.
 pub(super) async fn roll_back_when_due(api: Api) {
@@ -496,10 +533,8 @@ pub(super) async fn roll_back_when_due(api: Api) {
         } else if own_routes::are_due_to_expire(&running, &view.map) {
             // A route that stays too long does less harm than a cluster that never serves.
             let complain = |error: &Failure| warn!(%error, "cannot remove expired routes yet");
-            is_my_turn()
-                && (api.expire_routes(&running).await)
-                    .inspect_err(complain)
-                    .is_err()
+            leader == Some(NodeId::of(&api.handle.name))
+                && (api.expire_routes().await).inspect_err(complain).is_err()
         } else {
             true
         };

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::{Query, State};
 use bgp::Key;
+use cluster::{ClusterMode, NodeId};
 use config::{Config, Order, RouteKeys, new_route_key, route_key};
 use control::revisions::{Running, Terms, USUAL, printable_comment};
+use control::writers::Lane;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tracing::info;
@@ -19,7 +21,8 @@ use super::preview::Extent;
 use super::resets::listed;
 use super::{by_command, naming, outcome};
 use crate::api::model::Outcome;
-use crate::api::{Api, Failure, Reply, audit};
+use crate::api::questions::Question;
+use crate::api::{Api, Failure, Reply, View, audit};
 use crate::clock::unix_time;
 
 /// So many expired routes are named in the log.
@@ -62,17 +65,15 @@ pub(in crate::api) async fn list(State(api): State<Api>) -> Reply<Vec<OwnRoute>>
 pub(in crate::api) async fn add(
     State(api): State<Api>,
     Query(asked): Query<RouteChange>,
-    Json(mut keys): Json<RouteKeys>,
+    Json(keys): Json<RouteKeys>,
 ) -> Reply<Outcome> {
-    if let Some(seconds) = asked.for_s {
-        if seconds == 0 || keys.expires.is_some() {
-            return Err(Failure::invalid(
-                "give either `expires`, or a `for_s` above zero",
-            ));
-        }
-        // Rounded up, so that the route never goes early.
-        let end = Duration::from_secs(unix_time().as_secs() + 1 + u64::from(seconds));
-        keys.expires = Some(humantime::format_rfc3339_seconds(UNIX_EPOCH + end).to_string());
+    if asked
+        .for_s
+        .is_some_and(|it| it == 0 || keys.expires.is_some())
+    {
+        return Err(Failure::invalid(
+            "give either `expires`, or a `for_s` above zero",
+        ));
     }
     api.edit_route(asked, Some(keys)).await
 }
@@ -84,14 +85,35 @@ pub(in crate::api) async fn remove(
     api.edit_route(asked, None).await
 }
 
-/// A change on trial must stay the last one, and a silent cluster copies the other's changes.
+/// By this node's clock. A change on trial must stay the last one, and a hand-over starts again after any change.
 pub(super) fn are_due_to_expire(running: &Running, map: &cluster::Map) -> bool {
-    running.config.expired_routes(unix_time()).next().is_some()
+    let may_change = match map.in_service().next() {
+        Some(_) => map.cluster_mode == ClusterMode::Speaking,
+        None => map.cluster_mode.speaks(),
+    };
+    may_change
         && !running.awaits_confirmation()
-        && map.cluster_mode.speaks()
+        && running.config.expired_routes(unix_time()).next().is_some()
+}
+
+/// The leader's time of day. No other node's clock decides when a route ends.
+#[derive(Clone, Copy)]
+pub(super) struct LeadersClock(Duration, Instant);
+
+impl LeadersClock {
+    pub(super) fn now(self) -> Duration {
+        self.0 + self.1.elapsed()
+    }
 }
 
 impl Api {
+    pub(super) async fn leaders_clock(&self) -> Result<LeadersClock, Failure> {
+        let View { status, map } = self.view().await?;
+        let leader = status.leader.ok_or(cluster::Refusal::NoMajority)?;
+        let time = self.ask(&map, leader, Question::TimeOfDay).await?;
+        Ok(LeadersClock(time, Instant::now()))
+    }
+
     async fn edit_route(&self, asked: RouteChange, keys: Option<RouteKeys>) -> Reply<Outcome> {
         let (command, done) = match keys {
             Some(_) => ("add", "added"),
@@ -109,10 +131,25 @@ impl Api {
             Some(_) => new_route_key(&asked.prefix)?,
             None => route_key(&asked.prefix)?,
         };
-        let (edits, named) = (BTreeMap::from([(key.clone(), keys)]), key.clone());
+        let (named, for_s) = (key.clone(), asked.for_s);
+        let clock = match &keys {
+            Some(it) if it.expires.is_some() || for_s.is_some() => {
+                Some(self.leaders_clock().await?)
+            }
+            _ => None,
+        };
         let edit = move |old: &Config| {
-            let new = old.with_routes(&edits)?;
-            let is_over = new.expired_routes(unix_time()).any(|key| *key == named);
+            let (now, mut keys) = (
+                clock.map_or(Duration::ZERO, LeadersClock::now),
+                keys.clone(),
+            );
+            if let Some((keys, seconds)) = keys.as_mut().zip(for_s) {
+                // Rounded up, and counted from its turn, so that the route never goes early.
+                let end = UNIX_EPOCH + Duration::from_secs(now.as_secs() + 1 + u64::from(seconds));
+                keys.expires = Some(humantime::format_rfc3339_seconds(end).to_string());
+            }
+            let new = old.with_routes(&BTreeMap::from([(named.clone(), keys)]))?;
+            let is_over = new.expired_routes(now).any(|key| *key == named);
             match is_over {
                 true => Err(Failure::invalid("this route has expired already")),
                 false => Ok(new),
@@ -133,7 +170,7 @@ impl Api {
         key: Key,
         edit: impl FnOnce(&Config) -> Result<Config, Failure> + Send + 'static,
     ) -> Reply<Outcome> {
-        let _turn = self.reading.turn(true).await;
+        let _turn = self.reading.lanes.enter(Lane::Usual).await;
         let old = self.in_force().await?;
         self.require_room(old.config.footprint, None).await?;
         let config = old.config.clone();
@@ -147,15 +184,23 @@ impl Api {
     }
 
     /// Like a rollback, this waits for no disk. One that lacks the change has the routes expire again.
-    pub(super) async fn expire_routes(&self, old: &Running) -> Reply<Outcome> {
+    pub(super) async fn expire_routes(&self) -> Result<(), Failure> {
+        (self.edit_in_turn(Lane::Urgent, |old| self.expire_routes_of(old))).await
+    }
+
+    async fn expire_routes_of(&self, old: Arc<Running>) -> Result<(), Failure> {
+        let View { status, map } = self.view().await?;
+        if status.leader != Some(NodeId::of(&self.handle.name)) || !are_due_to_expire(&old, &map) {
+            return Ok(());
+        }
         let expired = old.config.expired_routes(unix_time());
         let edits = BTreeMap::from_iter(expired.map(|key| (key.clone(), None)));
         let routes = listed(edits.keys().map(Key::to_string), NAMED_ROUTES);
         let config = old.config.clone();
         let new = aside(move || config.with_routes(&edits).map(Config::share)).await??;
         let note = (String::new(), by_command());
-        let outcome = self.replace(old, &new, note, Terms::Expiry).await?;
+        _ = self.replace(&old, &new, note, Terms::Expiry).await?;
         info!("expired: route {routes}");
-        Ok(outcome)
+        Ok(())
     }
 }

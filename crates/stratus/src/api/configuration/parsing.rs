@@ -10,7 +10,7 @@ use std::time::Duration;
 use config::{Config, Footprint};
 use control::forecast::{SMALL_CHANGE_BYTES, room_for_a_change, why_too_large};
 use node::Threads;
-use tokio::sync::{Mutex, MutexGuard, RwLock};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::api::questions::Question;
@@ -29,30 +29,9 @@ const BUSY: &str = "another change of this large configuration is under way, and
 
 #[derive(Default)]
 pub(crate) struct Reading {
-    /// One for changes, and one for what undoes or mends them and so must not wait behind them.
-    turns: [Mutex<()>; 2],
-    /// Read by each command that waits urgently.
-    urgent: RwLock<()>,
+    pub(super) lanes: super::turns::Lanes,
     /// The large configuration that was last read for the log, and when. It is locked while one is read.
     awaited: Mutex<Option<(Weak<Config>, Instant)>>,
-}
-
-impl Reading {
-    /// Held from before a command looks at the configuration until the log has answered it.
-    pub(crate) async fn turn(&self, is_usual: bool) -> MutexGuard<'_, ()> {
-        self.urgently(self.turns[usize::from(is_usual)].lock())
-            .await
-    }
-
-    /// Waits for something that a long preview may hold, and has that preview end early.
-    pub(crate) async fn urgently<T>(&self, waiting: impl Future<Output = T>) -> T {
-        let _counted = self.urgent.read().await;
-        waiting.await
-    }
-
-    pub(crate) fn has_urgent_waiter(&self) -> bool {
-        self.urgent.try_write().is_err()
-    }
 }
 
 /// The API goes on answering meanwhile.
@@ -158,6 +137,10 @@ impl Api {
     /// This node's part in that. The answer is the reason, if it refuses.
     pub(crate) async fn prepare(&self, text: String) -> Result<Option<String>, NoAnswer> {
         let mut awaited = self.reading.awaited.lock().await;
+        // The last writer's change may be committed, and still on its way here.
+        if awaited.is_some() {
+            _ = self.view().await;
+        }
         let newest = self.handle.status().await?.settings;
         if let Some((other, since)) = &*awaited
             && let Some(other) = other.upgrade()

@@ -15,6 +15,7 @@ use config::{Config, PeerEdit, PeerEntry, peer_name};
 use control::authorship::{Authorship, Origin};
 use control::resets::ended_sessions;
 use control::revisions::{Running, USUAL, printable_comment, require_gateways};
+use control::writers::Lane;
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 
@@ -87,7 +88,7 @@ async fn read_body<T: DeserializeOwned>(body: Body, expected: &str) -> Result<T,
 /// What an edit does to the configuration that it was made on.
 struct Plan {
     new: Arc<Config>,
-    /// Some session that is up comes under another entry, or under none.
+    /// Some session that is up comes under another entry or under none, or every peer's import changes.
     touches_sessions: bool,
     /// The sessions that end although the edit does not remove their addresses by name.
     also_ends: Vec<IpAddr>,
@@ -114,7 +115,7 @@ impl Api {
         let (mut needs_preview, mut effects) = (most_loss < 100, None::<Effects>);
         loop {
             let attempt = |old| self.attempt_peer_edit(old, edit, asked, needs_preview);
-            match self.edit_in_turn(true, attempt).await? {
+            match self.edit_in_turn(Lane::Usual, attempt).await? {
                 Attempt::Done(mut outcome) => {
                     outcome.effects = effects;
                     return self
@@ -168,7 +169,7 @@ impl Api {
         asked: &PeerChange,
         most_loss: u8,
     ) -> Reply<Outcome> {
-        let turn = self.reading.turn(true).await;
+        let turn = self.reading.lanes.enter(Lane::Usual).await;
         let old = self.in_force().await?;
         let plan = self.plan(&old.config, edit).await?;
         require_gateways(&old.config, &plan.new)?;
@@ -186,10 +187,11 @@ impl Api {
     }
 
     async fn plan(&self, old: &Arc<Config>, edit: &Arc<PeerEdit>) -> Result<Plan, Failure> {
+        let new = self.edited(old, edit).await?;
         let mut plan = Plan {
-            new: self.edited(old, edit).await?,
-            touches_sessions: false,
+            touches_sessions: old.common_import() != new.common_import(),
             also_ends: Vec::new(),
+            new,
         };
         let (new, ranges) = (&plan.new, BTreeSet::from_iter(edit.ranges()));
         if new.text() == old.text() || ranges.iter().all(|&it| old.entry_for(it).is_none()) {
@@ -197,7 +199,7 @@ impl Api {
         }
         let peers = self.all_peers(TAKEOVER_TIME).await?;
         let mut with_session = peers.iter().filter(|it| it.session.is_some());
-        plan.touches_sessions = with_session.any(|peer| {
+        plan.touches_sessions |= with_session.any(|peer| {
             let mut entries = [old, new]
                 .into_iter()
                 .filter_map(|it| it.peer(peer.address));

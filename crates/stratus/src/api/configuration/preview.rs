@@ -140,7 +140,8 @@ impl Api {
             let batch = preview.batch(piece.excerpts, piece.last.as_ref());
             let (deadline, mut is_over) = (began + extent.time(tried), false);
             (preview, _) = in_slices((preview, batch), |(preview, batch), pause| {
-                gives_way = began.elapsed() >= SAMPLE_TIME && self.reading.has_urgent_waiter();
+                gives_way =
+                    began.elapsed() >= SAMPLE_TIME && self.reading.lanes.has_urgent_waiter();
                 is_over = gives_way || Instant::now() >= deadline;
                 is_over || preview.step(batch, pause)
             })

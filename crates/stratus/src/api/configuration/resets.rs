@@ -41,18 +41,9 @@ impl Api {
         old: &Config,
         new: &Config,
     ) -> Result<(), Failure> {
-        let drops_some = |(was, is): (&Group, &Group)| {
-            let kept = was.keys().filter(|it| is.accepts_key(Some(it))).count();
-            (1..was.keys().count()).contains(&kept)
-        };
-        if !Config::groups_across(old, new).any(drops_some) {
-            return Ok(());
-        }
-        let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?.into_iter();
-        let users = peers.filter_map(|it| Some((it.address, dropped_key(old, new, &it)?)));
-        let users = BTreeMap::from_iter(users).into_iter();
+        let users = self.users_of_dropped_keys(old, new).await?.into_iter();
         match listed(
-            users.map(|(peer, id)| format!("{peer} (key {id})")),
+            users.map(|(peer, (id, _))| format!("{peer} (key {id})")),
             NAMED_SESSIONS,
         ) {
             none if none.is_empty() => Ok(()),
@@ -61,6 +52,45 @@ impl Api {
                  change their keys first, or add --force to reset them"
             ))),
         }
+    }
+
+    /// Each with the key's id, and whether the peer takes what it is sent.
+    async fn users_of_dropped_keys(
+        &self,
+        old: &Config,
+        new: &Config,
+    ) -> Result<BTreeMap<IpAddr, (u8, bool)>, Failure> {
+        let drops_some = |(was, is): (&Group, &Group)| {
+            let is_chain = was.keys.as_ref().is_some_and(|it| it.name.is_some());
+            is_chain && was.keys().any(|it| !is.accepts_key(Some(it)))
+        };
+        if !Config::groups_across(old, new).any(drops_some) {
+            return Ok(BTreeMap::new());
+        }
+        let usage = |peer: PeerInfo| {
+            let is_working = peer.session.as_ref()?.conduct.stalled_s == 0;
+            Some((peer.address, (dropped_key(old, new, &peer)?, is_working)))
+        };
+        let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?.into_iter();
+        Ok(peers.filter_map(usage).collect())
+    }
+
+    /// What the end of a trial puts in force. Sessions move to a new key by themselves, and the timer cannot be
+    /// refused, so the `earlier` version keeps the keys with which they work. A mistyped one goes.
+    pub(super) async fn keep_keys_in_use(
+        &self,
+        in_force: &Arc<Config>,
+        earlier: Arc<Config>,
+    ) -> Result<Arc<Config>, Failure> {
+        // It must not depend on a node that does not answer.
+        let users = (self.users_of_dropped_keys(in_force, &earlier).await).unwrap_or_default();
+        let working = users.into_iter().filter(|it| it.1.1);
+        let used = BTreeMap::from_iter(working.map(|(peer, (id, _))| (peer, id)));
+        if used.is_empty() {
+            return Ok(earlier);
+        }
+        let in_force = in_force.clone();
+        aside(move || (earlier.with_keys_of(&in_force, &used)).map_or(earlier, Config::share)).await
     }
 
     /// The difference, with the running sessions that `new` does not allow.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use base64::prelude::*;
 use cluster::Settings;
 use control::revisions::{Running, USUAL};
 use control::tokens::{Role, Token, Tokens};
+use control::writers::Lane;
 use futures_util::future::BoxFuture;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -84,7 +86,10 @@ pub(in crate::api) async fn add(
         by: audit::caller(),
     };
     let add = |tokens: &Tokens| tokens.with(&name, token.clone()).map_err(Failure::conflict);
-    let outcome = api.edit_tokens(format!("added token {name}"), add).await?.0;
+    let outcome = api
+        .edit_tokens(Lane::Usual, format!("added token {name}"), add)
+        .await?
+        .0;
     Ok(Json(NewToken { secret, outcome }))
 }
 
@@ -95,12 +100,25 @@ pub(in crate::api) async fn remove(
 ) -> Reply<Outcome> {
     let unknown = || Failure::not_found("there is no such token; see `stratus token list`");
     let remove = |tokens: &Tokens| tokens.without(&name).ok_or_else(unknown);
-    (api.edit_tokens(format!("removed token {name}"), remove)).await
+    (api.edit_tokens(Lane::Revocation, format!("removed token {name}"), remove)).await
+}
+
+/// A change replaces just this version, and a revocation makes another. So none is committed after its token's end.
+pub(super) fn require_unrevoked(running: &Running) -> Result<(), Failure> {
+    let is_known = |hash: String| running.history.tokens.iter().any(|it| it.1.sha256 == hash);
+    match audit::token_sha256().is_none_or(is_known) {
+        true => Ok(()),
+        false => Err(Failure(
+            StatusCode::UNAUTHORIZED,
+            "nothing was changed, as this token has been revoked".to_owned(),
+        )),
+    }
 }
 
 impl Api {
     async fn edit_tokens(
         &self,
+        lane: Lane,
         comment: String,
         edit: impl Fn(&Tokens) -> Result<Tokens, Failure>,
     ) -> Reply<Outcome> {
@@ -108,7 +126,7 @@ impl Api {
             let (tokens, note) = (edit(&old.history.tokens), (comment.clone(), by_command()));
             async move { (self.replace(&old.with_tokens(tokens?), &old.config, note, USUAL)).await }
         };
-        self.edit_in_turn(true, attempt).await
+        self.edit_in_turn(lane, attempt).await
     }
 
     fn holder_in(&self, settings: &Arc<Settings>, hash: &str) -> Option<Holder> {
@@ -120,6 +138,7 @@ impl Api {
         Some(Holder {
             name: format!("token {name}"),
             role: token.role,
+            sha256: Some(token.sha256.clone()),
         })
     }
 }

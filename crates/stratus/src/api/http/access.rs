@@ -42,6 +42,8 @@ pub(crate) struct Holder {
     /// As the audit trail has it.
     pub(crate) name: String,
     pub(crate) role: Role,
+    /// That of a named token, which may be revoked while its request waits.
+    pub(crate) sha256: Option<String>,
 }
 
 /// Knows the named tokens.
@@ -152,6 +154,7 @@ impl Access {
             Some(&(_, name, role)) => Some(Holder {
                 name: name.to_owned(),
                 role,
+                sha256: None,
             }),
             // A node that has lost its majority must still be watched.
             None => {

@@ -161,3 +161,53 @@ async fn bug_1270_a_client_that_cannot_return_loses_what_it_is_sent() {
         ""
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn bug_3107_an_added_peer_without_a_session_is_tried_if_it_changes_the_import_of_others() {
+    let mut bench = with_eleven_routes().await;
+    let entry = json!({"group": "g", "local_addresses": ["192.0.2.99"]});
+    let add = change(bench.api(0), "put /v1/peers/192.0.2.8", entry.clone());
+    let tried = change(bench.api(0), "put /v1/peers/192.0.2.8?dry_run=true", entry);
+    assert!(bench.serve(tried).await.unwrap().effects.is_some());
+    assert!(bench.serve(add).await.unwrap().effects.is_some());
+    let plain = change(
+        bench.api(0),
+        "put /v1/peers/192.0.2.9",
+        json!({"group": "g"}),
+    );
+    assert!(bench.serve(plain).await.unwrap().effects.is_none());
+}
+
+/// Forces a file that is tried on the routes, and makes the request of this `line` meanwhile.
+async fn apply_beside(bench: &mut Bench, text: String, line: &str, body: Value) -> Reply<Outcome> {
+    let (api, other) = (bench.api(0), bench.api(0));
+    let asked = from_value(json!({"source": {"text": text}, "force": true})).unwrap();
+    // The preview cannot read the routes without this.
+    let held = other.copying.lock().await;
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        _ = change(other.clone(), line, body).await.unwrap();
+        drop(held);
+    };
+    let both = futures_util::future::join(configuration::propose(api, Json(asked)), meanwhile);
+    bench.serve(both).await.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn bug_3117_a_file_keeps_the_orders_that_come_during_its_preview_and_overwrites_nothing() {
+    let mut bench = with_eleven_routes().await;
+    let edited = |bench: &Bench, [from, to]: [u8; 2]| {
+        let [from, to] = [from, to].map(|it| format!("198.{it}.0.0/15"));
+        bench.status(0).settings.text.replace(&from, &to)
+    };
+    let route = |method| format!("{method} /v1/own-routes?prefix=203.0.113.7&no_wait=true");
+    let (text, keys) = (edited(&bench, [18, 20]), json!({"next_hop": "192.0.2.254"}));
+    let outcome = apply_beside(&mut bench, text, &route("put"), keys).await;
+    assert_eq!(outcome.unwrap().kept_orders, ["route add 203.0.113.7/32"]);
+    let peer = "put /v1/peers/192.0.2.9?no_wait=true".to_owned();
+    for line in [route("delete"), peer] {
+        let text = edited(&bench, [20, 22]);
+        let refusal = error(apply_beside(&mut bench, text, &line, json!({"group": "g"})).await);
+        assert!(refusal.contains("is now at version"), "{refusal}");
+    }
+}

@@ -2,25 +2,31 @@
 
 use axum::http::Method;
 use control::tokens::Role;
+use futures_util::future::{join, join_all};
 use serde_json::Value;
 
 use super::super::http::access::{self, Access};
 use super::super::http::roles;
 use super::*;
 
-/// Goes through all layers, as a request from another machine does.
 async fn with(
     bench: &mut Bench,
     (node, token): (usize, &str),
     line: &str,
     body: Value,
 ) -> (u16, Value) {
-    let ((method, path), api) = (line.split_once(' ').unwrap(), bench.api(node).0);
+    let answer = from_afar(bench.api(node).0, token, line, body.to_string().into());
+    bench.serve(answer).await
+}
+
+/// Goes through all layers, as a request from another machine does.
+async fn from_afar(api: Api, token: &str, line: &str, body: Body) -> (u16, Value) {
+    let (method, path) = line.split_once(' ').unwrap();
     let request = (Request::builder().method(&*method.to_uppercase()).uri(path))
         .header("content-type", "application/json")
         .header("authorization", format!("Bearer {token}"))
         .extension(audit::Caller::Remote([192, 0, 2, 9].into()))
-        .body(Body::from(body.to_string()));
+        .body(body);
     let (admin, reader) = (ADMIN.1.to_owned(), "shared reader".to_owned());
     let gate = (
         Arc::new(Access::Tokens { admin, reader }),
@@ -29,16 +35,11 @@ async fn with(
     let record = axum::middleware::from_fn_with_state(api.clone(), audit::record);
     let router = (operations::router().route_layer(record).with_state(api))
         .layer(axum::middleware::from_fn_with_state(gate, access::guard));
-    let answer = async {
-        let response = TowerToHyperService::new(router).call(request.unwrap());
-        let (head, body) = response.await.unwrap().into_parts();
-        let body = to_bytes(body, usize::MAX).await.unwrap();
-        (
-            head.status.as_u16(),
-            serde_json::from_slice(&body).unwrap_or_default(),
-        )
-    };
-    bench.serve(answer).await
+    let response = TowerToHyperService::new(router).call(request.unwrap());
+    let (head, body) = response.await.unwrap().into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap();
+    let answer = serde_json::from_slice(&body).unwrap_or_default();
+    (head.status.as_u16(), answer)
 }
 
 const ADMIN: (usize, &str) = (0, "shared admin");
@@ -165,5 +166,65 @@ async fn a_bad_or_used_name_makes_no_token() {
     assert_eq!(
         (all.as_array().unwrap().len(), &all[0]["role"]),
         (1, &json!("read"))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn bug_3120_a_request_whose_body_comes_after_the_revocation_changes_nothing() {
+    let mut bench = Bench::running(3).await;
+    let (secret, api) = (add(&mut bench, "old", Role::Admin).await, bench.api(1).0);
+    let root = bench.api(0).0;
+    let late = async move {
+        let revoked = from_afar(
+            root.clone(),
+            ADMIN.1,
+            "delete /v1/tokens/old",
+            Body::empty(),
+        );
+        assert_eq!(revoked.await.0, 200);
+        // Another token of the same name does not stand in for it.
+        let again = json!({"name": "old", "role": "admin"}).to_string().into();
+        assert_eq!(
+            from_afar(root, ADMIN.1, "post /v1/tokens", again).await.0,
+            200
+        );
+        Ok::<_, Failure>(json!({"name": "heir", "role": "admin"}).to_string())
+    };
+    let body = Body::from_stream(futures_util::stream::once(late));
+    let (status, answer) = (bench.serve(from_afar(api, &secret, "post /v1/tokens", body))).await;
+    assert_eq!(status, 401, "{answer}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bug_3123_a_shutdown_and_a_revocation_pass_a_tokens_queue() {
+    let mut bench = Bench::running(3).await;
+    bench.connect_peer().await;
+    let robot = add(&mut bench, "robot", Role::Peers).await;
+    let apis = [0, 1, 2].map(|it| bench.api(it).0);
+    let flood = (0..90).map(async |n| {
+        let (line, body) = (format!("put /v1/peers/10.9.0.{n}"), r#"{"group": "g"}"#);
+        from_afar(apis[n % 3].clone(), &robot, &line, body.into())
+            .await
+            .0
+    });
+    let root = async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        for line in [
+            "post /v1/peers/192.0.2.7/disable?no_wait=true",
+            "delete /v1/tokens/robot",
+        ] {
+            assert_eq!(
+                from_afar(apis[0].clone(), ADMIN.1, line, Body::empty())
+                    .await
+                    .0,
+                200
+            );
+        }
+    };
+    let (statuses, ()) = bench.serve(join(join_all(flood), root)).await;
+    let count = |status| statuses.iter().filter(|&&it| it == status).count();
+    assert!(
+        count(200) < 10 && count(200) + count(401) == 90,
+        "{statuses:?}"
     );
 }

@@ -92,3 +92,20 @@ async fn a_node_that_has_long_waited_to_stop_stays_until_its_release_can_be_lear
     bench.run(3).await;
     assert!(leaving.is_finished());
 }
+
+#[tokio::test(start_paused = true)]
+async fn bug_3116_an_expiry_waits_for_the_end_of_an_offer_and_makes_no_version() {
+    let mut bench = offered(3).await;
+    let line = "put /v1/own-routes?prefix=203.0.113.7&for_s=1";
+    let add = change(bench.api(0), line, json!({"next_hop": "192.0.2.254"}));
+    let added = bench.serve(add).await.unwrap();
+    // The time of day is not paused.
+    std::thread::sleep(Duration::from_secs(2));
+    bench.run(30).await;
+    assert!(bench.status(0).settings.text.contains("203.0.113.7"));
+    step(&mut bench, ClusterModeStep::Withdraw).await;
+    bench.run(3).await;
+    assert!(!bench.status(0).settings.text.contains("203.0.113.7"));
+    let history = bench.serve(configuration::history(bench.api(0))).await;
+    assert_eq!(history.unwrap()[0].revision, added.revision);
+}
