@@ -49,4 +49,4 @@ Either can have the very bytes of a stale master file, so the evidence must come
 | The same Git repository makes the same file | A colleague's stale clone would undo the other's change. |
 | **The job names its file** | Chosen, as `STRATUS_FILE_NAME`. Without it the job is refused, and loses nothing. It also tells two jobs at one path apart. |
 
-Still unprotected: two unnamed files at one path that are applied through the API with a token, and a rollback or `node remove` against a file of the same account.
+Still unprotected: two unnamed files at one path that are applied through the API with the same token, and a rollback or `node remove` against a file of the same account.

@@ -96,6 +96,11 @@ impl Authorship {
     }
 }
 
+/// The first part of "token NAME at ADDRESS". A local account has none.
+fn token_of(by: Option<&str>) -> Option<&str> {
+    Some(by?.split_once(" at ")?.0)
+}
+
 fn name_of_peer(range: IpNet) -> String {
     format!("peer add {}", peer_name(range))
 }
@@ -233,8 +238,12 @@ impl Edits {
         by: Option<&'a str>,
     ) -> impl Iterator<Item = &'a Edit> {
         let own = Origin::of_text(Some(file));
-        let lacks =
-            move |it: &&Edit| it.origin != own && file.has_edit.as_ref() != Some(&it.revision);
+        // A bare path comes from afar, where two jobs may have one path. Their tokens then tell them apart.
+        let is_shared = file.name.starts_with('/');
+        let is_own = move |it: &Edit| {
+            it.origin == own && (!is_shared || token_of(it.by.as_deref()) == token_of(by))
+        };
+        let lacks = move |it: &&Edit| !is_own(it) && file.has_edit.as_ref() != Some(&it.revision);
         let is_own_command = move |it: &Edit| {
             it.origin == Origin::Command && it.by.as_deref() == by && it.marks.is_some()
         };
@@ -375,6 +384,18 @@ mod tests {
         assert!(is_refused(Origin::Api, "me", Some("2-lost-in-a-restore")));
         assert!(!is_refused(Origin::Command, "me", None));
         assert!(is_refused(Origin::Command, "colleague", None));
+    }
+
+    #[test]
+    fn bug_1820_files_at_one_path_are_the_same_only_with_the_same_token() {
+        let (mut edits, job) = (Edits::default(), file("/job/stratus.toml", None));
+        let (origin, set) = (
+            Origin::of_text(Some(&job)),
+            changes("", "[igp]\ndefault_cost = 2"),
+        );
+        add(&mut edits, "2-a", "token a at 192.0.2.1", origin, &set);
+        assert!(!edits.has_news_for(&job, Some("token a at 192.0.2.2 for alice")));
+        assert!(edits.has_news_for(&job, Some("token b at 192.0.2.1")));
     }
 
     #[test]

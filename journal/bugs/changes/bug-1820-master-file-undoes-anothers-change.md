@@ -8,4 +8,8 @@
 
 **The tests.** `master_file_undoes_anothers_change.py` fails on 4833e38c. `authors_outlast_the_cluster.py` goes through a hand-over and a restore. `api/tests/authors.rs` and `control/src/authorship.rs` have the rules.
 
+**Later,** two files at one path were told apart by their tokens (`bug_1820_…` in `authorship.rs`).
+
+**Open.** With one token, one path and no `FILE.version`, two files look alike. And a file may still undo a rollback or `node remove` of its own account, as applying the mended file is the usual next step.
+
 **The cost.** `config show > FILE`, an edit that removes what another file has added, `diff` and `apply` now need `--if-revision`, or a `diff` before the edit.

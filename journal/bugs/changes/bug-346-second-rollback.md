@@ -12,4 +12,6 @@
 
 **The cost.** To undo a rollback takes a dry run, a version's number or `--if-version`.
 
-**What is left.** On a shared account, one operator's later dry run still counts for the other. Only `--if-version` tells them apart, as the documents say.
+**Later,** each operator's dry run got a note of its own, by `STRATUS_AUTHOR`, `SUDO_USER` or the login session. A colleague's later one no longer replaces it (`a_colleagues_later_dry_run_does_not_replace_ones_own`).
+
+**What is left.** For somebody who has made no dry run, the account's last one counts. A script that logs in for each command relies on that.

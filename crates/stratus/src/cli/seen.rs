@@ -15,6 +15,8 @@ const SHOWN: &str = "shown";
 pub(super) struct Seen {
     /// A note goes into the first that takes it.
     folders: Vec<PathBuf>,
+    /// Tells those apart who share the account.
+    operator: String,
 }
 
 impl Seen {
@@ -25,6 +27,7 @@ impl Seen {
         // For an account that has no home, or whose disk is full.
         let spare = own_user().map(|user| PathBuf::from(format!("/dev/shm/stratus-seen-{user}")));
         Seen {
+            operator: operator(),
             folders: Vec::from_iter(
                 state
                     .map(|it| it.join("stratus/seen"))
@@ -66,22 +69,34 @@ impl Seen {
     pub(super) fn note_dry_run(&self, target: Option<u64>, shown: &str, history: &[Revision]) {
         // An earlier one may be in another folder.
         self.forget_dry_run(target, history);
-        self.write(&dry_run(target, history), shown);
+        _ = (self.dry_runs(target, history).iter()).all(|it| self.write(it, shown));
     }
 
     pub(super) fn forget_dry_run(&self, target: Option<u64>, history: &[Revision]) {
-        (self.paths(&dry_run(target, history))).for_each(|it| _ = std::fs::remove_file(it));
+        for name in self.dry_runs(target, history) {
+            (self.paths(&name)).for_each(|it| _ = std::fs::remove_file(it));
+        }
     }
 
     pub(super) fn has_dry_run(&self, target: Option<u64>, history: &[Revision]) -> bool {
-        self.read(&dry_run(target, history)).is_some()
+        self.shown_by_dry_run(target, history).is_some()
+    }
+
+    /// The notes of this operator's last dry run, and of the account's. A script may log in anew for each command.
+    fn dry_runs(&self, target: Option<u64>, history: &[Revision]) -> [String; 2] {
+        let any = dry_run(target, history);
+        [format!("{any}-of-{}", self.operator), any]
+    }
+
+    fn shown_by_dry_run(&self, target: Option<u64>, history: &[Revision]) -> Option<String> {
+        (self.dry_runs(target, history).iter()).find_map(|it| self.read(it))
     }
 
     /// The revision up to which all has been seen that a rollback to `target` would undo.
     ///
     /// After a dry run it is the one that this showed, as several operators may share an account.
     pub(super) fn for_rollback(&self, target: Option<u64>, history: &[Revision]) -> Option<String> {
-        if let Some(shown) = self.read(&dry_run(target, history)) {
+        if let Some(shown) = self.shown_by_dry_run(target, history) {
             return Some(shown);
         }
         let Some(target) = target else {
@@ -136,6 +151,19 @@ fn path(folder: &Path, name: &str) -> Option<PathBuf> {
     Some(folder.join(Path::new(name).file_name()?))
 }
 
+/// The person that the caller names, or else the login session.
+fn operator() -> String {
+    let named = ["STRATUS_AUTHOR", "SUDO_USER"].map(std::env::var);
+    let session = |stat: String| Some(stat.rsplit_once(") ")?.1.split(' ').nth(3)?.to_owned());
+    match named.into_iter().find_map(Result::ok) {
+        Some(name) => (name.chars().take(48).filter(|it| it.is_alphanumeric())).collect(),
+        None => std::fs::read_to_string("/proc/self/stat")
+            .ok()
+            .and_then(session)
+            .unwrap_or_default(),
+    }
+}
+
 fn own_user() -> Option<u32> {
     Some(std::fs::metadata("/proc/self").ok()?.uid())
 }
@@ -178,6 +206,7 @@ mod tests {
     fn a_rollback_names_the_version_before_the_first_that_was_not_seen() {
         let folder = tempfile::tempdir().unwrap();
         let seen = Seen {
+            operator: String::new(),
             folders: vec!["/proc/no-home".into(), folder.path().join("seen")],
         };
         let (mut all, targets) = (history(1, &[5, 4, 3, 2, 1]), [None, Some(1), Some(3)]);
@@ -198,9 +227,24 @@ mod tests {
     }
 
     #[test]
+    fn a_colleagues_later_dry_run_does_not_replace_ones_own() {
+        let folder = tempfile::tempdir().unwrap();
+        let [alice, bob, script] = ["alice", "bob", "4711"].map(|it| Seen {
+            folders: vec![folder.path().join("seen")],
+            operator: it.to_owned(),
+        });
+        let all = history(1, &[5, 4]);
+        alice.note_dry_run(None, "4-1", &all);
+        bob.note_dry_run(None, "5-1", &all);
+        let named = [&alice, &bob, &script].map(|it| named(it, &all, &[None]));
+        assert_eq!(named, ["4-1", "5-1", "5-1"]);
+    }
+
+    #[test]
     fn a_dry_run_counts_after_the_history_has_dropped_its_version() {
         let folder = tempfile::tempdir().unwrap();
         let seen = Seen {
+            operator: String::new(),
             folders: vec![folder.path().join("seen")],
         };
         let all = history(1, &[5, 4]);
