@@ -24,6 +24,7 @@ mod connection;
 mod cookie;
 mod handshake;
 mod numbering;
+mod peer_timer;
 mod ranges;
 mod receive;
 mod rough;

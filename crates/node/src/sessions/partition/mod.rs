@@ -83,6 +83,7 @@ use rand::rngs::StdRng;
 use rib::SessionId;
 
 use super::feeder::Feeder;
+use super::intake::Intake;
 use super::journal::Links;
 use super::passes::Passes;
 use super::read_indexes::ReadIndexes;
@@ -164,6 +165,7 @@ pub(crate) struct Slots {
     pub(super) budget: tcp::Budget,
     alarms: Alarms,
     line: line::Line,
+    intake: Intake,
 
     pub(super) links: Links,
     pub(super) passes: Passes,
@@ -225,6 +227,7 @@ impl Slots {
             budget: tcp::Budget::default(),
             alarms: Alarms::default(),
             line: Default::default(),
+            intake: Intake::default(),
             links: Links::default(),
             passes: Passes::default(),
             feeder: Feeder::new(),

@@ -25,7 +25,7 @@ const STRAGGLER_TICKS: u32 = 5;
 pub(super) struct Pacing {
     last: PacingToken,
     /// The round trip to the farthest node.
-    distance: Duration,
+    pub(super) distance: Duration,
     /// The sessions whose credit waits for each pacing token.
     out: ByWork<VecDeque<(PacingToken, SlotId, SessionId)>>,
     /// The indexes that pacing tokens wait for, and those that they have waited for lately.

@@ -79,6 +79,12 @@ impl Slots {
         }
     }
 
+    pub(crate) fn share_intake(&mut self, now: Instant) {
+        let group = (self.session_count(), self.pacing.distance);
+        let awake = (self.owned.values_mut()).flat_map(|it| it.sessions.awake_mut());
+        self.intake.share(awake, group, now);
+    }
+
     pub(crate) fn wake_all(&mut self) {
         (self.owned.values_mut()).for_each(|owner| owner.sessions.wake_all());
     }

@@ -17,6 +17,7 @@ use super::Slots;
 use crate::bus::earliest;
 use crate::clock::TICK;
 use crate::messages::IDLE_BYTES;
+use crate::sessions::intake;
 use crate::sessions::session::Session;
 
 /// What the sessions with much to send may send in one step, together: about a millisecond's worth.
@@ -67,6 +68,7 @@ impl Slots {
     /// Builds the packets that are due. Returns when more will be.
     pub(super) fn transmit(&mut self, now: Instant) -> Option<Instant> {
         let is_overloaded = self.is_overloaded();
+        let standing_bytes = intake::standing_bytes(self.session_count());
         let sessions = self
             .owned
             .ready_mut()
@@ -83,6 +85,8 @@ impl Slots {
             );
             (alarms.0).extend(due.filter(|&at| at < next_tick).map(|at| (at, slot, None)));
             for session in owner.sessions.ready_mut() {
+                // One that has just begun or moved here has not been told yet.
+                session.set_standing_window(standing_bytes);
                 let place = self.line.take(slot, session);
                 if session.transport.tcp.has_data_to_send() {
                     senders.push((slot, session, place));

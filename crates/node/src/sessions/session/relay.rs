@@ -21,6 +21,9 @@ const SILENT_AFTER: u32 = 2;
 const USUAL_DATA_PATHS: u32 = 3;
 /// By then the peer has resent its data twice, and has been told of both smaller MTUs.
 const MISSING_AFTER: Duration = tcp::MIN_RTO.saturating_mul(5);
+/// Our bytes and the peer's answer may wait for so many turns of a late thread, but explain no longer a silence than this.
+const LATE_TURNS: u32 = 4;
+const MOST_LATENESS: Duration = Duration::from_secs(3);
 /// Reports that an outage has ended are of the same one if they are closer than this.
 const SAME_OUTAGE: Duration = Duration::from_secs(1);
 /// After a move the first node that is accused may be the wrong one. This hold time outlasts the second trial.
@@ -38,6 +41,10 @@ pub(super) struct Relay {
     /// Those of the peer's last frame with its time, and the stalls since.
     macs: Option<([Mac; 2], Instant)>,
     silent_stalls: u32,
+    /// When the first of those was.
+    silent_since: Option<Instant>,
+    /// Until then, the peer's answers may be waiting for a thread of ours.
+    late_until: Option<Instant>,
     /// When TCP first called for the peer since that frame.
     called_at: Option<Instant>,
     /// The last that the journal has been told.
@@ -48,6 +55,8 @@ pub(super) struct Relay {
     gap: Option<(u64, Instant)>,
     /// The earliest that the data of that gap can have been lost.
     whole_at: Option<Instant>,
+    /// How much later than that the peer may resend, by its own timeout or for our late ACKs.
+    pub(super) resend_grace: Duration,
     is_gap_reported: bool,
     is_reported: bool,
     /// When the peer last acknowledged bytes that went through our own port, unless we have stalled since.
@@ -80,6 +89,9 @@ impl Relay {
         let has_stalled = stalls > std::mem::replace(&mut self.stalls, stalls);
         if has_stalled {
             self.silent_stalls = self.silent_stalls.saturating_add(1);
+            if self.silent_stalls == 1 {
+                self.silent_since = Some(now);
+            }
             let turn = self.turn(now).map_or(0, |turn| turn + 1);
             // Ingress nodes that are tried one after another must not keep it to the first few paths.
             let least = if stalls > USUAL_DATA_PATHS {
@@ -145,6 +157,20 @@ impl Relay {
         self.silent_stalls >= SILENT_AFTER
     }
 
+    /// The thread has been kept from its ticks for so long.
+    pub(super) fn note_lateness(&mut self, time: Duration, now: Instant) {
+        self.late_until = (self.late_until).max(Some(now + (time * LATE_TURNS).min(MOST_LATENESS)));
+    }
+
+    /// An overloaded node can have a fault as well, so this leaves most of the hold time for finding that.
+    fn may_be_our_lateness(&self, now: Instant) -> bool {
+        let patience = match self.hold_time {
+            Duration::ZERO => MOST_LATENESS,
+            hold_time => MOST_LATENESS.min(hold_time / 3),
+        };
+        Some(now) < self.late_until && Some(now) < self.silent_since.map(|at| at + patience)
+    }
+
     /// Says again and again that the peer is silent or its data missing, and once that this is over.
     pub(super) fn news(
         &mut self,
@@ -152,9 +178,9 @@ impl Relay {
         has_stalled: bool,
         now: Instant,
     ) -> Option<Outbound> {
-        let mut is_due = has_stalled && self.is_silent();
+        let mut is_due = has_stalled && self.is_silent() && !self.may_be_our_lateness(now);
         if let Some(((_, due_at), (_, heard_at))) = self.gap.as_mut().zip(self.macs)
-            && heard_at >= *due_at
+            && heard_at >= *due_at + self.resend_grace * u32::from(!self.is_gap_reported)
         {
             (*due_at, self.is_gap_reported, is_due) = (heard_at + tcp::MIN_RTO, true, true);
         }
@@ -250,6 +276,37 @@ mod tests {
         relay.review(SILENT_AFTER, at(61_000));
         relay.hear([Mac([2; 6]); 2], None, at(61_000));
         assert_eq!(relay.answers(at(61_000)), Answers::None);
+    }
+
+    /// Bugs 3022 and 3023.
+    #[test]
+    fn a_gap_accuses_nobody_before_the_peers_timeout() {
+        for grace_s in [0, 3, 20] {
+            let (mut relay, start) = (Relay::default(), Instant::now());
+            relay.resend_grace = Duration::from_secs(grace_s);
+            let first = (0..30).find(|&second| {
+                let now = start + Duration::from_secs(second);
+                relay.hear([Mac([2; 6]); 2], Some(7), now);
+                relay.news([10, 0, 0, 1].into(), false, now).is_some()
+            });
+            assert_eq!(first, Some(grace_s + 1));
+        }
+    }
+
+    /// Bug 3022.
+    #[test]
+    fn a_late_thread_accuses_nobody_for_a_third_of_the_hold_time() {
+        for (late_ms, hold_s, first_ms) in [(0, 9, 500), (500, 9, 3000), (500, 3, 1000)] {
+            let (mut relay, start) = (Relay::default(), Instant::now());
+            relay.hold_time = Duration::from_secs(hold_s);
+            let first = (0..10_000).step_by(500).find(|&millis| {
+                let now = start + Duration::from_millis(millis);
+                relay.note_lateness(Duration::from_millis(late_ms), now);
+                let has_stalled = relay.review(relay.stalls + 1, now);
+                relay.news([10, 0, 0, 1].into(), has_stalled, now).is_some()
+            });
+            assert_eq!(first, Some(first_ms));
+        }
     }
 
     /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tcp::{Flags, Segment};
 
 use super::tests::{CONFIG, commit_some_and_parse, taken_over};
 use super::*;
 use crate::clock::TICK;
 use crate::flow::pacing::{PacingToken, Passed};
+use crate::sessions::intake::{self, Intake};
 use crate::sessions::journal::Phase;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -145,6 +148,7 @@ impl Flood {
     /// Returns how many bytes the peer has sent in that time.
     fn run(&mut self, time: Duration) -> u64 {
         let (end, before) = (self.now + time, self.sent);
+        self.session.set_standing_window(intake::standing_bytes(1));
         while self.now < end {
             self.now += STEP;
             self.step_peer();
@@ -194,6 +198,54 @@ fn a_pause_of_growth_leaves_a_table_a_trickle_and_ends_no_session() {
         assert!(!flood.session.fsm.has_ended());
         flood.pauses_growth = false;
         assert!(flood.run(Duration::from_secs(3)) > 50_000);
+    }
+}
+
+/// Bug 3022. The first windows are promised before anything is known, so they are left out.
+#[test]
+fn nor_do_those_of_a_crowd_whose_input_commits_slowly() {
+    for seed in 0..3 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (count, step_bytes) = (rng.random_range(700..1000), rng.random_range(4000..8000));
+        let mut crowd = Vec::from_iter((0..count).map(|_| {
+            let delay = Duration::from_millis(rng.random_range(0..20));
+            Flood::with_mss([536, MSS][rng.random_range(..2usize)], delay, STEP)
+        }));
+        let (mut intake, mut now) = (Intake::default(), Instant::now());
+        let (mut journal, mut sent) = (VecDeque::new(), Vec::new());
+        for step in 0..2400 {
+            now += STEP;
+            if step % 10 == 0 {
+                let awake = crowd.iter_mut().map(|it| &mut it.session);
+                intake.share(awake, (count, Duration::ZERO), now);
+            }
+            if step == 1000 {
+                sent.extend(crowd.iter().map(|it| it.sent));
+                (crowd.iter_mut()).for_each(|it| it.longest_wait = Duration::ZERO);
+            }
+            for (number, flood) in crowd.iter_mut().enumerate() {
+                let before = flood.sent;
+                (flood.now, flood.link_bytes) = (now, 0);
+                flood.step_peer();
+                journal.extend((flood.sent > before).then_some((number, flood.sent - before)));
+            }
+            let mut room_bytes = step_bytes;
+            while let Some((number, bytes)) = journal.front_mut().filter(|_| room_bytes > 0) {
+                let taken = room_bytes.min(*bytes);
+                crowd[*number].link_bytes += taken as usize;
+                (room_bytes, *bytes) = (room_bytes - taken, *bytes - taken);
+                journal.pop_front_if(|it| it.1 == 0);
+            }
+            let is_due = |it: &&mut Flood| it.link_bytes > 0 || step % 10 == 0;
+            crowd.iter_mut().filter(is_due).for_each(Flood::step_node);
+        }
+        let wait = crowd.iter().map(|it| it.longest_wait).max().unwrap();
+        assert!(wait < Duration::from_millis(500), "seed {seed}: {wait:?}");
+        let taken = Vec::from_iter(crowd.iter().zip(sent).map(|(it, sent)| it.sent - sent));
+        assert!(taken.iter().all(|&it| it > 0), "seed {seed}: one starves");
+        let used = taken.iter().sum::<u64>() as f64 / (1400 * step_bytes) as f64;
+        assert!(used > 0.9, "seed {seed}: {used} of the journal is used");
+        assert!(crowd.iter().all(|it| !it.session.fsm.has_ended()));
     }
 }
 
