@@ -22,6 +22,9 @@ pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(60);
 /// How long a stalled session keeps the way that has worked. Going back costs two timeouts if it fails.
 pub(crate) const RELAY_TIME: Duration = Duration::from_secs(10);
 
+/// By then every living node has replayed to a slot's new owner what it had kept of the peers' segments.
+pub(crate) const REPLAY_TIME: Duration = Duration::from_secs(1);
+
 /// The time between two ticks.
 #[derive(Clone, Copy)]
 pub(crate) struct Tick {

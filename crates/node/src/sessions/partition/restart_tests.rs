@@ -11,6 +11,7 @@ use tcp::{Flags, Segment};
 use super::call_tests::change;
 use super::tests::{lone_node, sessions};
 use crate::Worker;
+use crate::clock::REPLAY_TIME;
 use crate::messages::feed::Feed;
 use crate::sessions::journal::{Phase, Record};
 use crate::sessions::session::Session;
@@ -59,7 +60,8 @@ fn reset(session: &mut Session, now: Instant) {
         options: Default::default(),
         payload: &[],
     };
-    session.transport.tcp.handle_segment(&segment, now);
+    // These sessions are made by a takeover, just after which a reset would wait.
+    (session.transport.tcp).handle_segment(&segment, now + REPLAY_TIME);
     session.take_in();
     assert!(!session.fsm.takes_segments());
 }

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use tcp::{Flags, Segment};
 
 use super::tests::{CONFIG, taken_over};
@@ -510,6 +513,74 @@ fn after_an_outage_a_peer_that_may_restart_is_sent_no_data_while_its_own_is_miss
             assert!(sends_data(cluster, 3));
         });
     }
+}
+
+/// Bug 2741. A reset goes straight to the new owner, and what was sent before it is replayed in any order.
+#[test]
+fn a_reset_just_after_a_move_overtakes_no_cease() {
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut cluster = with_a_route_and_graceful_restart();
+        let (has_cease, start) = (seed % 4 > 0, cluster.owner.received_bytes() as u32);
+        let cease = Notification::cease(bgp::Cease::Shutdown).encode();
+        let last = [bgp::KEEPALIVE, &cease][usize::from(has_cease)];
+        let mut segments = [
+            (Flags::ACK, 0, bgp::KEEPALIVE),
+            (Flags::ACK, 19, last),
+            (Flags::RST, 0, &[]),
+        ];
+        segments.shuffle(&mut rng);
+        cluster.fail_over(0.2);
+        for (flags, offset, payload) in segments {
+            cluster.run(rng.random_range(0.0..0.3));
+            let Session {
+                transport,
+                fsm,
+                replica,
+                ..
+            } = &mut cluster.owner;
+            let segment = Segment {
+                src: transport.tcp.remote(),
+                dst: transport.tcp.local(),
+                seq: 1 + start + offset,
+                ack: 1,
+                flags,
+                window: 1000,
+                options: Default::default(),
+                payload,
+            };
+            transport.handle_segment(Some(&segment), fsm, replica, cluster.now);
+        }
+        let is_reset = cluster.owner.transport.tcp.is_reset_put_off();
+        cluster.run(1.0);
+        // A second reset never comes, and its hold timer must not end the routes meanwhile.
+        if seed % 8 == 0 {
+            cluster.fail_over(0.2);
+        }
+        cluster.owner.transport.tcp.poll_transmit(cluster.now);
+        assert_eq!(cluster.run(0.2), !has_cease, "seed {seed}");
+        let is_restarting = cluster.owner.fsm.is_restarting();
+        assert_eq!(is_restarting, is_reset && !has_cease, "seed {seed}");
+    }
+}
+
+fn with_a_route_and_graceful_restart() -> Cluster {
+    let mut cluster = Cluster::new(3, Answer::Nothing);
+    if let Phase::Established(agreed) = &mut cluster.standby.phase {
+        agreed.graceful_restart = Some(bgp::GracefulRestart {
+            restart_time: 120,
+            families: bgp::Families::ALL,
+            ..Default::default()
+        });
+    }
+    cluster.fail_over(0.0);
+    let (mut route, attrs) = (Vec::new(), bgp::Attributes::new([10, 0, 0, 1].into()));
+    let nlri = [bgp::Prefix::from(IpAddr::from([192, 0, 2, 1])).into()];
+    let dialect = super::tests::dialect();
+    bgp::write_announcements(&mut route, &attrs.to_bytes(), &nlri, &dialect).unwrap();
+    cluster.segment(0, 19, 1000, &route);
+    cluster.run(0.5);
+    cluster
 }
 
 /// Bug 329.
