@@ -12,7 +12,7 @@ Input should wait behind a closed window, where it costs the peer no timeout. In
 - A quiet peer has a *standing* window: 2 MiB over the number of sessions, and at least two segments. Every connection begins with 3 KB.
 - Peers that fill theirs share the *intake*: what the group has committed in the last 200 ms and two round trips to the standbys, and at least 256 KiB.
 - If a share would be under two segments, they take turns, the one that has waited longest first. What still waits for its ACK is taken off first.
-- A share applies only while its peer goes on sending, since a window cannot be taken back.
+- A share applies only while its peer goes on sending, since a window cannot be taken back. It is kept for two round trips, because a far peer is quiet between its flights.
 
 These are single runs of `late_acks_outgrow_the_hold_time.py` on a busy machine, with one program and a switch.
 

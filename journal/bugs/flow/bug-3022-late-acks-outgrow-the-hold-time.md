@@ -16,7 +16,7 @@ The peers took that for a round trip. A lost segment then stayed missing, and it
 **The fix** has three parts.
 
 1. [A thread's windows share one intake](../../intake.md), which is what it commits in 200 ms.
-2. TCP times how long it keeps input unacknowledged (`peer_timer.rs`). For four times that, a gap stops the hold timer, accuses no ingress node and draws no "too big".
+2. TCP times how long it keeps input unacknowledged (`peer_timer.rs`). For four times that, up to a hold time, a gap stops the hold timer, accuses no ingress node and draws no "too big".
 3. A thread that has just missed its ticks reports no silence for a third of the hold time, and 3 s at most. Its stalls were its own: hundreds of sessions had been "silent" at once, in turns of half a second.
 
 **The tests.** `nor_do_those_of_a_crowd_whose_input_commits_slowly` is seeded. The others are `a_gap_means_nothing_before_the_timeout_that_our_late_acks_have_given_the_peer`, `a_gap_accuses_nobody_before_the_peers_timeout` and `a_late_thread_accuses_nobody_for_a_third_of_the_hold_time`.

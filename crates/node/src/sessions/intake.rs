@@ -50,7 +50,7 @@ impl Intake {
     ) {
         let (mut senders, mut committed_bytes, mut waiting_bytes) = (Vec::new(), 0, 0);
         for session in awake {
-            let input = session.review_input();
+            let input = session.review_input(now);
             committed_bytes += input.committed_bytes;
             waiting_bytes += input.waiting_bytes;
             session.set_standing_window(standing_bytes(sessions));

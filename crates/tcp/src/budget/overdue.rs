@@ -49,10 +49,14 @@ impl Connection {
         self.share.hold_time = Some(hold_time);
     }
 
+    pub(crate) fn hold_time(&self) -> Duration {
+        self.share.hold_time.unwrap_or(SHORTEST_HOLD_TIME)
+    }
+
     /// Its deadline, if it was overdue at the last survey.
     pub(super) fn overdue_by(&self) -> Option<Instant> {
         let (since, _) = self.share.unserved?;
-        let hold_time = self.share.hold_time.unwrap_or(SHORTEST_HOLD_TIME);
+        let hold_time = self.hold_time();
         (self.share.surveyed_at? >= since + hold_time / OVERDUE_PART)
             .then(|| since + hold_time / DEADLINE_PART)
     }

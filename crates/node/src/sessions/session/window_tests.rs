@@ -249,6 +249,29 @@ fn nor_do_those_of_a_crowd_whose_input_commits_slowly() {
     }
 }
 
+/// Its flights are more than a tick apart.
+#[test]
+fn a_far_peer_fills_its_path_among_thousands_of_quiet_ones() {
+    for delay_ms in [0, 30, 100, 170] {
+        let mut flood = Flood::new(Duration::from_millis(delay_ms), STEP);
+        let (mut intake, mut before) = (Intake::default(), 0);
+        for step in 0..1000 {
+            flood.now += STEP;
+            if step % 10 == 0 {
+                let awake = std::iter::once(&mut flood.session);
+                intake.share(awake, (2000, Duration::ZERO), flood.now);
+            }
+            if step == 800 {
+                before = flood.sent;
+            }
+            flood.step_peer();
+            flood.step_node();
+        }
+        let bytes = flood.sent - before;
+        assert!(bytes > 30_000_000, "{bytes} at {delay_ms} ms");
+    }
+}
+
 #[test]
 fn nor_do_they_wait_for_a_narrow_link_between_nodes() {
     for delay_ms in [0, 100] {
