@@ -79,6 +79,11 @@ impl Deadline {
         Deadline(self.0.saturating_add(time))
     }
 
+    /// Zero once it has passed.
+    pub fn left(self) -> Duration {
+        self.0.saturating_sub(processor_time())
+    }
+
     /// It takes about 30 ns to ask.
     #[inline]
     pub fn has_passed(self) -> bool {
@@ -88,7 +93,14 @@ impl Deadline {
 
 /// Whether the turn should end before anything is begun that can wait for the next.
 pub fn turn_is_over() -> bool {
-    (PRESENT_TURN.get()).is_some_and(|it| processor_time() >= it.began + TURN)
+    time_of_turn() >= TURN
+}
+
+/// What the present turn has taken so far.
+pub fn time_of_turn() -> Duration {
+    (PRESENT_TURN.get()).map_or(Duration::ZERO, |it| {
+        processor_time().saturating_sub(it.began)
+    })
 }
 
 /// That of the calling thread. It may be a quarter of a millisecond ahead, and so go back by as much.

@@ -28,7 +28,8 @@ pub mod watchdog;
 
 pub use bug::{Bug, Cause, confirm, first_to_fail};
 pub use deadline::{
-    Deadline, count_readings_as, longest_turns, measure_turns, processor_time, turn_is_over,
+    Deadline, count_readings_as, longest_turns, measure_turns, processor_time, time_of_turn,
+    turn_is_over,
 };
 pub use incident::{Cost, Incident, Stage};
 pub use quarantine::{Case, Quarantine};

@@ -8,7 +8,8 @@ use hashbrown::{HashMap, HashSet};
 use ids::LogIndex;
 
 use super::{
-    adj_rib_out::View, cache::Name, milestones::Stride, sieve::Sieve, update_group::UpdateGroup,
+    adj_rib_out::View, cache::Name, milestones::Stride, row_limit::RowLimit, sieve::Sieve,
+    slivers::Sliver, update_group::UpdateGroup,
 };
 use crate::{Position, Span, limits::IDLE_TRIMS};
 
@@ -30,6 +31,11 @@ pub(super) struct GroupState {
     pub(super) frontier: (LogIndex, Position),
     /// Whether one of its steps has been too long since the last trim, and between the last two.
     pub(super) was_cut: [bool; 2],
+    /// For the steps that it takes alone, and for those that it shares.
+    pub(super) row_limits: [RowLimit; 2],
+    pub(super) sliver: Option<Sliver>,
+    /// The turns that were too short for its `one_step`, since the last was sent. Each trim forgives one.
+    pub(super) one_step_turns: u8,
     /// For how many more trims its slow readers are expected to take each kind of [`Stride`].
     strides: [u8; 3],
     idle_trims: u64,
@@ -65,6 +71,9 @@ impl Groups {
                 health: Health::Sound,
                 frontier: Default::default(),
                 was_cut: [false; 2],
+                row_limits: Default::default(),
+                sliver: None,
+                one_step_turns: 0,
                 strides: [0; 3],
                 idle_trims: 0,
             }
@@ -80,6 +89,13 @@ impl Groups {
         let state = self.states.get_mut(&fingerprint)?;
         state.idle_trims = 0;
         Some(Arc::clone(&state.group))
+    }
+
+    /// One of [`GroupState::row_limits`].
+    #[inline]
+    pub(super) fn row_limit(&self, group: &UpdateGroup, kind: usize) -> RowLimit {
+        let state = self.states.get(&group.fingerprint());
+        state.map_or_else(RowLimit::default, |it| it.row_limits[kind])
     }
 
     /// Notes that a peer of this group is about to pull, and has this range.
@@ -159,6 +175,8 @@ impl Groups {
         self.states.retain(|_, state| {
             (state.idle_trims, state.was_cut) = (state.idle_trims + 1, [false, state.was_cut[0]]);
             state.strides = state.strides.map(|left| left.saturating_sub(1));
+            state.row_limits[1].trim();
+            state.one_step_turns = state.one_step_turns.saturating_sub(1);
             let stays = state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1;
             if !stays {
                 self.sieve.remove(&state.group);

@@ -17,8 +17,11 @@ use crate::{
     limits::{ONE_STEP_BYTES, ONE_STEP_ROWS},
 };
 
+/// After so many turns it counts as too long: its pages change, or leave the cache, as fast as they are encoded.
+const MOST_TURNS: u8 = if cfg!(test) { 4 } else { 100 };
+
 impl Pull<'_> {
-    /// Sends that step, unless it is too long for one turn (I10) or for the session's share of memory (I9).
+    /// Sends that step, unless it is too long (I10) or for the session's share of memory (I9).
     /// Returns whether it has, or None if it must wait for its work.
     pub(super) fn send_changed_pages(
         &mut self,
@@ -28,7 +31,8 @@ impl Pull<'_> {
         self.tally.is_cut_short |= !allowed.may_encode;
         allowed.may_encode.then_some(())?;
         let family = lane.adj_rib_out.family;
-        if self.tally.tried_one_step.contains(family) {
+        let turns = self.steps.groups.meet(&lane.rules.group).one_step_turns;
+        if self.tally.tried_one_step.contains(family) || turns >= MOST_TURNS {
             return Some(false);
         }
         self.tally.tried_one_step.insert(family);
@@ -37,11 +41,23 @@ impl Pull<'_> {
             return Some(false);
         };
         let Some(parcel) = self.encode_pages(lane, &pages, allowed.work) else {
-            return Some(false);
+            return self.give_up_or_wait(lane, allowed.work);
         };
+        self.steps.groups.meet(&lane.rules.group).one_step_turns = 0;
         self.send(&Verdict::Send(parcel), None);
         (lane.adj_rib_out).advance(pages.into_iter().map(|(page, _)| page), lane.now);
         Some(true)
+    }
+
+    /// Lack of time alone does not cost the order, as the pages that are done are cached for the next turn.
+    fn give_up_or_wait(&mut self, lane: &Lane<'_>, work: Work) -> Option<bool> {
+        if self.steps.time.may_go_on(work) {
+            return Some(false);
+        }
+        self.steps.groups.meet(&lane.rules.group).one_step_turns += 1;
+        self.tally.is_cut_short = true;
+        self.tally.tried_one_step.remove(lane.adj_rib_out.family);
+        None
     }
 
     /// None if some page cannot go to the present yet, or all are too long.

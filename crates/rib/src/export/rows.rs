@@ -2,6 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
+use guard::Deadline;
 use ids::LogIndex;
 
 use crate::{
@@ -42,7 +43,7 @@ impl<F: TableFormat> Row<F> {
 }
 
 /// A route with its bucket and its period, and its old value and its new one.
-type Found<F> = (
+pub(super) type Found<F> = (
     (<F as bgp::Format>::Key, Bucket, u32),
     [Value<<F as bgp::Format>::Payload>; 2],
 );
@@ -134,6 +135,42 @@ pub(super) const SKIMMED_PER_READ: usize = 8;
 
 /// Writing a byte takes as long as reading so many.
 pub(super) const READ_PER_WRITTEN: usize = 4;
+
+/// Asks a deadline now and then, as the usual row takes no longer than asking does.
+pub(super) struct Timer {
+    deadline: Deadline,
+    /// It next asks when so many bytes have been read.
+    due: usize,
+}
+
+impl Timer {
+    /// Rows with a costly policy count for more, so each of those is timed.
+    const INTERVAL_BYTES: usize = if cfg!(test) {
+        ROW_BYTES
+    } else {
+        32 * ROW_BYTES
+    };
+
+    pub(super) fn new(deadline: Deadline) -> Timer {
+        Timer {
+            deadline,
+            due: Timer::INTERVAL_BYTES,
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_late(&mut self, read: usize) -> bool {
+        read >= self.due && {
+            self.due = read + Timer::INTERVAL_BYTES;
+            self.deadline.has_passed()
+        }
+    }
+
+    /// The count goes on from zero, after it has come to this.
+    pub(super) fn restart_count(&mut self, read: usize) {
+        self.due = self.due.saturating_sub(read);
+    }
+}
 
 /// The work that has gone into some chunks.
 #[derive(Clone, Copy, Default)]

@@ -16,7 +16,7 @@ use crate::{
 impl Steps {
     #[inline]
     pub(super) fn may_scan(&self) -> bool {
-        self.scanned_pages < self.weight * SCANNED_PAGES
+        self.scanned_pages < self.weight * SCANNED_PAGES && !self.time.is_over()
     }
 }
 

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{
     encoder::{Encoder, Stop, Terms},
-    rows::{Cost, ROW_BYTES, Row, Rows},
+    rows::{Cost, ROW_BYTES, Row, Rows, Timer},
     shared_encoder::{self, MOST_SHARING_GROUPS, Parts},
     update_group::UpdateGroup,
 };
@@ -22,6 +22,9 @@ use crate::{
     family::TableFormat,
     limits::{LEAST_SHARING_GROUPS, READ_BYTES, SHARED_CHUNK_BYTES},
 };
+
+/// The groups of a mark that has no more are looked up for each route.
+const FEW_TAKERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Sieve {
@@ -70,8 +73,10 @@ impl Sieve {
         numbers: Range<usize>,
     ) -> (Cost, Result<Parts, Stop>) {
         let (mut cost, mut parts, mut end) = (Cost::default(), Parts::new(), 0);
-        let Some(passed) = self.sift(groups, quarantine, (rows, numbers), &mut cost) else {
-            return (cost, Err(Stop::Full(0)));
+        let mut timer = Timer::new(terms.deadline);
+        let passed = match self.sift(groups, quarantine, (rows, numbers), (&mut cost, &mut timer)) {
+            Ok(passed) => passed,
+            Err(stop) => return (cost, Err(stop)),
         };
         let classes = groups.chunk_by(|a, b| a.sharing_class() == b.sharing_class());
         for alike in classes.flat_map(|it| it.chunks(MOST_SHARING_GROUPS)) {
@@ -106,6 +111,7 @@ impl Sieve {
                     Ok(_) if cost.bytes() > SHARED_CHUNK_BYTES => {
                         return (cost, Err(Stop::Full(0)));
                     }
+                    Ok(_) if timer.is_late(cost.read) => return (cost, Err(Stop::Late(0))),
                     Ok(more) => parts.extend(more.into_iter().map(shifted)),
                 }
             }
@@ -113,14 +119,14 @@ impl Sieve {
         (cost, Ok(parts))
     }
 
-    /// The rows that each group may pass or have passed. None if that is too much for one step.
+    /// The rows that each group may pass or have passed.
     fn sift<F: TableFormat>(
         &self,
         groups: &[Arc<UpdateGroup>],
         quarantine: &Quarantine,
         (rows, numbers): (&Rows<'_, F>, Range<usize>),
-        cost: &mut Cost,
-    ) -> Option<Vec<Vec<usize>>> {
+        (cost, timer): (&mut Cost, &mut Timer),
+    ) -> Result<Vec<Vec<usize>>, Stop> {
         let places = (groups.iter().enumerate()).map(|(at, it)| (it.fingerprint(), at));
         let places = HashMap::<_, _, FixedState>::from_iter(places);
         let takers_of = |mark| {
@@ -132,6 +138,10 @@ impl Sieve {
         };
         let (mut passed, mut attrs) = (vec![Vec::new(); groups.len()], Attributes::default());
         let (mut takers, mut last) = (Vec::new(), None::<&Row<F>>);
+        // One bit for each group. Many groups may have the same marks, and a route many of those.
+        let words = groups.len().div_ceil(64);
+        let mut popular = HashMap::<Mark, Vec<u64>, FixedState>::default();
+        let mut is_taker = vec![0u64; words];
         for number in numbers {
             guard::progress();
             let row = &rows.rows[number];
@@ -152,13 +162,34 @@ impl Sieve {
                         || quarantine.holds_route(path.source, path.attrs)
                         || attrs.read(path.attrs).is_err();
                     Mark::each_of(&attrs, |mark| {
-                        is_for_all |= takers.len() > 16 * groups.len();
-                        takers.extend(takers_of(mark).take_while(|_| !is_for_all));
+                        let known = self.groups.get(&mark).map_or(0, SmallVec::len);
+                        cost.read += known.min(words);
+                        let add = |set: &mut [u64]| {
+                            takers_of(mark).for_each(|at| set[at / 64] |= 1 << (at % 64))
+                        };
+                        if known == 0 {
+                            return;
+                        } else if known <= FEW_TAKERS.max(words / 2) {
+                            return add(&mut is_taker);
+                        }
+                        let set = popular.entry(mark).or_insert_with(|| {
+                            cost.read += known * ROW_BYTES / 8;
+                            let mut set = vec![0; words];
+                            add(&mut set);
+                            set
+                        });
+                        (is_taker.iter_mut().zip(set)).for_each(|(all, more)| *all |= *more);
                     });
                 }
-                takers.extend((0..groups.len()).take_while(|_| is_for_all));
-                takers.sort_unstable();
-                takers.dedup();
+                for (word, bits) in is_taker.iter_mut().enumerate() {
+                    while *bits != 0 {
+                        takers.push(64 * word + bits.trailing_zeros() as usize);
+                        *bits &= *bits - 1;
+                    }
+                }
+                if is_for_all {
+                    takers = Vec::from_iter(0..groups.len());
+                }
             }
             let mark = self
                 .reads_keys
@@ -170,9 +201,14 @@ impl Sieve {
                 own.extend((own.last() != Some(&number)).then_some(number));
                 cost.read += ROW_BYTES / 8;
             }
-            (cost.read <= READ_BYTES).then_some(())?;
+            if cost.read > READ_BYTES {
+                return Err(Stop::Full(0));
+            }
+            if timer.is_late(cost.read) {
+                return Err(Stop::Late(0));
+            }
         }
-        Some(passed)
+        Ok(passed)
     }
 }
 

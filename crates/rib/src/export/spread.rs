@@ -73,6 +73,9 @@ impl Spread {
         let changes = changes.flatten().unwrap_or(0);
         let work = changes * job.groups.len().div_ceil(GROUPS_LIKE_ONE);
         let count = self.threads.min(work / SPREAD_CHANGES);
+        if 2 * changes > job.most_rows.saturating_mul(count) {
+            return Vec::new();
+        }
         let (mut ranges, mut rest) = (Vec::new(), Span::ALL);
         for _ in 1..count {
             let extent = source.extent(rest, job.from, job.scope, changes.div_ceil(count));

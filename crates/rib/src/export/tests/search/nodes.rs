@@ -33,7 +33,7 @@ impl Node {
             limits,
             ..Exporter::default()
         };
-        exporter.limit(pick(&[0, 8000, 1 << 20, 1 << 20]));
+        exporter.limit(pick(&[0, 8000, 1 << 20, 1 << 20]).max(super::time::least_cache_bytes()));
         exporter.spread_over(limits.step_changes.min(4), &crate::run_in_turn());
         Node {
             table: LocRib::default(),
