@@ -1,5 +1,7 @@
 //! What the copies of a slot tell each other, and how that is encoded.
 
+use std::net::IpAddr;
+
 use bytes::Bytes;
 use cluster::{Epoch, Holder, SlotId};
 use foldhash::fast::FixedState;
@@ -29,6 +31,7 @@ pub(crate) enum Order<B = Batch> {
     },
     /// Some of a session's routes in one shard, for a joiner. The first replace all that it has there.
     Routes {
+        peer: IpAddr,
         session: SessionId,
         shard: ShardId,
         is_first: bool,
@@ -80,11 +83,13 @@ impl<B> Order<B> {
                 tail: tail.into_iter().map(|(epoch, it)| (epoch, f(it))).collect(),
             },
             Order::Routes {
+                peer,
                 session,
                 shard,
                 is_first,
                 routes,
             } => Order::Routes {
+                peer,
                 session,
                 shard,
                 is_first,

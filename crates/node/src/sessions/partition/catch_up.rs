@@ -16,9 +16,11 @@
 //! A copy that was only suspended has all that, and takes just the last steps once it answers again.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use cluster::{Holder, NodeId, Request};
+use guard::Deadline;
 use rib::{RouteList, SHARDS, SessionId, ShardId};
 
 use super::owner::{Owner, Stage};
@@ -32,13 +34,15 @@ use crate::view::View;
 /// The routes in one order, and in all the orders of one step.
 const PIECE_BYTES: usize = 32 << 10;
 const BYTES_PER_STEP: usize = 64 << 10;
+/// Sessions with few routes take long to fill those, as each of their shards is looked at.
+const TIME_PER_STEP: Duration = Duration::from_millis(5);
 /// What an order costs apart from its routes.
 const ORDER_BYTES: usize = 32;
 
 pub(super) struct CatchUp {
     joiner: Holder,
     /// The sessions whose routes are still to be sent, and the next shard of the last of them.
-    sessions: Vec<SessionId>,
+    sessions: Vec<(IpAddr, SessionId)>,
     shard: u16,
     /// What is left of that shard, once it is begun.
     rest: RouteList,
@@ -58,7 +62,12 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    fn new(joiner: Holder, sessions: Vec<SessionId>, first: Ticket, stage: CopyStage) -> CatchUp {
+    fn new(
+        joiner: Holder,
+        sessions: Vec<(IpAddr, SessionId)>,
+        first: Ticket,
+        stage: CopyStage,
+    ) -> CatchUp {
         CatchUp {
             joiner,
             sessions,
@@ -232,7 +241,7 @@ impl Owner {
             .followers
             .admit(joiner, &base.collect(), &self.journal, links);
         let with_routes = replicas.iter().filter(|replica| !replica.routes.is_empty());
-        let sessions = with_routes.map(|replica| replica.source()).collect();
+        let sessions = with_routes.map(|it| (it.peer(), it.source())).collect();
         self.catch_ups
             .push(CatchUp::new(joiner, sessions, last, CopyStage::Routes));
     }
@@ -253,6 +262,7 @@ impl Owner {
         let counted = catch_up.under_way.iter().rev().take_while(counts);
         let mut waiting: usize = counted.map(|&(_, bytes)| bytes).sum();
         let enough = (links.credit_bytes(to.node) / 2).min(limit.unwrap_or(usize::MAX));
+        let deadline = Deadline::within_turn(TIME_PER_STEP);
         loop {
             if must_wait
                 || waiting >= enough
@@ -261,7 +271,7 @@ impl Owner {
             {
                 return false;
             }
-            if budget == 0 {
+            if budget == 0 || deadline.has_passed() {
                 return true;
             }
             if let Some((order, bytes)) = self.next_routes(catch_up) {
@@ -282,9 +292,9 @@ impl Owner {
 
     /// The next order and its bytes, unless a session has just come to its end.
     fn next_routes<B>(&self, catch_up: &mut CatchUp) -> Option<(Order<B>, usize)> {
-        let id = *catch_up.sessions.last()?;
-        let mut replicas = self.sessions.iter().map(|session| &session.replica);
-        let replica = replicas.find(|replica| replica.source() == id);
+        let (peer, id) = *catch_up.sessions.last()?;
+        let at = self.sessions.find(peer, |it| it.replica.source() == id);
+        let replica = at.map(|at| &self.sessions[at].replica);
         // A joiner begins with no routes, so it need not hear of the many shards in which a small peer has none.
         while usize::from(catch_up.shard) < SHARDS
             && catch_up.rest.is_empty()
@@ -308,6 +318,7 @@ impl Owner {
         catch_up.shard += u16::from(catch_up.rest.is_empty());
         let bytes = ORDER_BYTES + routes.len();
         let order = Order::Routes {
+            peer,
             session: id,
             shard,
             is_first,

@@ -225,12 +225,13 @@ impl SlotReplica {
                 (self.role, self.behind) = (ReplicaRole::Following(placement.epoch), None);
             }
             Order::Routes {
+                peer,
                 session,
                 shard,
                 is_first,
                 routes,
             } if following => {
-                if let Some(at) = self.replicas.iter().position(|r| r.source() == session) {
+                if let Some(at) = self.replicas.find(peer, |it| it.source() == session) {
                     let replica = &mut self.replicas[at];
                     if is_first {
                         replica.routes.clear_shard(shard);

@@ -136,8 +136,7 @@ fn record(hold: HoldDown) -> (SessionId, Record) {
 }
 
 impl Owner {
-    /// Ends the connections that held peers have got in, and lifts what a higher limit has outdated.
-    pub(super) fn enforce_hold_downs(&mut self, config: &Config) {
+    pub(super) fn lift_outdated_hold_downs(&mut self, config: &Config) {
         let is_outdated = |hold: &&HoldDown| {
             (config.peer(hold.peer)).is_some_and(|it| {
                 let is_raised =
@@ -150,6 +149,11 @@ impl Owner {
         for peer in Vec::from_iter(outdated.map(|hold| hold.peer)) {
             self.hold_downs.lift(peer);
         }
+    }
+
+    /// Ends the connections that held peers have got in, and lifts what a higher limit has outdated.
+    pub(super) fn enforce_hold_downs(&mut self, config: &Config) {
+        self.lift_outdated_hold_downs(config);
         (self.sessions.awake_mut()).for_each(|session| self.hold_downs.enforce(session));
     }
 }
@@ -169,10 +173,10 @@ impl Slots {
             hold.log();
             owner.hold_downs.propose(hold);
         }
-        for session in owner.sessions.iter_mut().filter(|s| s.address() == peer) {
+        owner.sessions.for_each_of(peer, |session| {
             let cease = Notification::cease(Cease::OutOfResources);
             session.may_end_for(Cause::Cost, |it| it.fsm.notify(&cease, Some(reason)));
-        }
+        });
     }
 
     /// Proposes to end a peer's sessions, and to let it connect again.
@@ -180,14 +184,14 @@ impl Slots {
         let owner = self.owned.get_mut(self.view.slot_of(peer))?;
         let is_held = owner.hold_downs.propose_lift(peer);
         let mut sessions = Vec::new();
-        for session in owner.sessions.iter_mut().filter(|it| it.address() == peer) {
+        owner.sessions.for_each_of(peer, |session| {
             if session.is_lingering() {
                 session.hurry();
             }
             let cease = Notification::reset(message);
             session.may_end_for(Cause::Order, |it| it.fsm.notify(&cease, None));
             sessions.push(session.replica.id);
-        }
+        });
         Some(Clearing {
             peer,
             epoch: owner.followers.epoch,
@@ -206,7 +210,7 @@ impl Slots {
             .is_some_and(|owner| {
                 owner.followers.epoch == clearing.epoch
                     && clearing.lifted_in <= Some(owner.journal.applied())
-                    && !(&owner.sessions).into_iter().any(is_open)
+                    && owner.sessions.find(clearing.peer, is_open).is_none()
             })
     }
 

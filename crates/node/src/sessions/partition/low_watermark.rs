@@ -166,7 +166,7 @@ impl Slots {
             let mut moved = BTreeMap::<SessionId, AdjRibOut>::new();
             for (id, record) in copy.journal.unapplied() {
                 if let Record::Output { delta, .. } = record {
-                    let replica = copy.replicas.iter().find(|it| it.id == *id);
+                    let replica = copy.replicas.position(*id).map(|at| &copy.replicas[at]);
                     let applied = || replica.map(|it| it.adj_rib_out.clone()).unwrap_or_default();
                     moved.entry(*id).or_insert_with(applied).apply(delta);
                 }

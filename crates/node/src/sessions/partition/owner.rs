@@ -1,6 +1,6 @@
 //! A slot on its owner: packets in, records through the journal, packets out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -88,7 +88,7 @@ pub(crate) struct Owner {
     pub(super) reads: VecDeque<Read>,
     pub(super) answer: Option<Answer>,
     /// The peers just lost in silence, until the nodes can have found whether others were lost with them.
-    just_lost: Vec<(std::net::IpAddr, Instant)>,
+    just_lost: BTreeMap<std::net::IpAddr, Instant>,
 }
 
 impl Owner {
@@ -126,7 +126,7 @@ impl Owner {
             told_sources: None,
             reads,
             answer: None,
-            just_lost: Vec::new(),
+            just_lost: BTreeMap::new(),
         }
     }
 
@@ -271,8 +271,8 @@ impl Owner {
     pub(super) fn tick(&mut self, tick: Tick, out: &mut Output) {
         let room = PENDING_RESETS - self.resets.len();
         self.resets_allowed = room.min(self.resets_allowed + RESETS_PER_TICK);
-        for (peer, _) in self.just_lost.extract_if(.., |it| it.1 <= tick.now) {
-            self.sessions.wake_if(|it| it.address() == peer);
+        for (peer, _) in self.just_lost.extract_if(.., |_, until| *until <= tick.now) {
+            self.sessions.wake_peer(peer);
         }
         let had = out.events.len();
         for session in self.sessions.awake_mut() {
@@ -389,7 +389,7 @@ impl Owner {
         let has_news = self.has_news;
         let are_at_rest = self.sessions.visit(
             |session| {
-                let is_just_lost = self.just_lost.iter().any(|it| it.0 == session.address());
+                let is_just_lost = self.just_lost.contains_key(&session.address());
                 let withheld = withholding.of(view, session, is_just_lost);
                 if !view.map.cluster_mode.speaks()
                     || !session.withhold(withheld, view.map.version.index())
@@ -458,12 +458,13 @@ impl Owner {
                     while let Some(at) = self.sessions.find(session.address(), is_left) {
                         self.sessions[at].hurry();
                     }
+                    self.lift_outdated_hold_downs(&view.config);
+                    self.hold_downs.enforce(&mut session);
                     self.sessions.push(session);
-                    self.enforce_hold_downs(&view.config);
                     continue;
                 }
                 if let Record::HoldDown(hold) = record {
-                    self.sessions.wake_if(|it| it.address() == hold.peer);
+                    self.sessions.wake_peer(hold.peer);
                     self.hold_downs.apply(*hold);
                     continue;
                 }
@@ -501,7 +502,7 @@ impl Owner {
                     {
                         feeder.broadcast(Feed::LostInSilence(session.address(), silence));
                         self.just_lost
-                            .push((session.address(), now + REPEAT_INTERVAL));
+                            .insert(session.address(), now + REPEAT_INTERVAL);
                     }
                 }
                 let counts = session.replica.phase.routing().is_some();

@@ -96,6 +96,10 @@ impl<S: Named> Sessions<S> {
         }
     }
 
+    pub(super) fn wake_peer(&mut self, peer: IpAddr) {
+        self.for_each_of(peer, |_| ());
+    }
+
     fn positions(&self, peer: IpAddr) -> impl Iterator<Item = usize> {
         let serials = self.by_peer.range((peer, 0)..=(peer, u64::MAX));
         serials.flat_map(|(_, serial)| self.serials.binary_search(serial))
