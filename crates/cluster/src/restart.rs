@@ -119,7 +119,7 @@ fn after_vote(stage: RestartStage) -> Option<RestartStage> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use ids::{Epoch, LogIndex, Tenure};
 
     use super::RestartFinding::{Outage, Ready, Timeout};
@@ -130,7 +130,7 @@ mod tests {
 
     const NAMES: [&str; 3] = ["a", "b", "c"];
 
-    fn first_map(in_service: &[&str]) -> Map {
+    pub(crate) fn first_map(in_service: &[&str]) -> Map {
         let node = |name: &str| NodeSettings {
             name: name.into(),
             zone: None,

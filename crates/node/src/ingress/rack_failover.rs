@@ -10,6 +10,7 @@
 //!   one that did not help it takes two peers to begin the next, or one that seems to be alive.
 //!   Any other gets its failover only just before its session would end, as only that tells a fault from a death.
 //! - The failure detector limits a node only while another is better, so the last routes stay.
+//! - Under a steering hook there is nothing to guess. Only its target is accused, once the route has had time to move.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 use cluster::{Fault, NodeId};
 use wire::Mac;
 
-use super::anycast::{CONVERGENCE, LONGEST_CONVERGENCE};
+use super::anycast::{CONVERGENCE, LONGEST_CONVERGENCE, LONGEST_HOOK_RUN, hook_target};
 use super::failover::{FAILOVER, LONG_FAILOVER, MOST_ACCUSED, REST, version};
 use super::probes::racks;
 use crate::segments::Silence;
@@ -79,6 +80,8 @@ pub(super) struct IngressMonitor {
     changed_at: Option<Instant>,
     /// When a node last stopped announcing for a fault, which the routers may have yet to notice.
     failed_at: Option<Instant>,
+    /// Under a steering hook: its target, and since when.
+    target: Option<(NodeId, Instant)>,
     /// For the sessions here.
     peers: BTreeMap<IpAddr, Accusations>,
 }
@@ -86,6 +89,14 @@ pub(super) struct IngressMonitor {
 /// Without BFD, the fabric may take a third of the hold time to give a dead rack up.
 fn patience(silence: &Silence) -> Duration {
     LONGEST_CONVERGENCE.max(silence.hold_time / 3)
+}
+
+/// The peers' hold time is at least three times what a hook's move takes. They then have to answer.
+fn time_to_move(silence: &Silence) -> Duration {
+    REST + match silence.hold_time {
+        Duration::ZERO => LONGEST_HOOK_RUN,
+        hold_time => hold_time / 3,
+    }
 }
 
 /// Whether a proven fault keeps a node from announcing, though perhaps in only one IP version.
@@ -108,6 +119,10 @@ impl IngressMonitor {
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
         let before = self.open_racks();
         self.racks = racks(view);
+        let target = hook_target(&view.map).filter(|_| view.config.steering.has_hook);
+        if target != self.target.map(|it| it.0) {
+            self.target = target.map(|it| (it, now));
+        }
         let has_left = |id: &NodeId, _: &mut Instant| !view.map.attracts_traffic(*id);
         for (id, _) in self.announcing.extract_if(.., has_left) {
             let fault = view.map.nodes.get(&id).and_then(|it| it.fault);
@@ -185,10 +200,17 @@ impl IngressMonitor {
         if let Some(known) = self.peers.get_mut(&peer) {
             known.reported_at = now;
         }
-        if is_explained || self.changed_at.is_some_and(|at| now < at + REST) {
+        let is_converging = match self.target {
+            Some((_, since)) => now < since + time_to_move(silence),
+            None => is_explained || self.changed_at.is_some_and(|at| now < at + REST),
+        };
+        if is_converging {
             return Vec::new();
         }
-        let mut suspects = self.suspects(entry, view.me);
+        let mut suspects = match self.target {
+            Some((target, _)) => Vec::from_iter(self.racks.get(&target).copied()),
+            None => self.suspects(entry, view.me),
+        };
         // The map does not show whether a limited rack has withdrawn, for this peer or for another.
         // If the peer stays silent, its packets may be going to any rack.
         let is_adrift = suspects.is_empty() && !self.limited(silence, view, now).is_empty();
@@ -208,6 +230,7 @@ impl IngressMonitor {
         if known.suspects.is_none() {
             known.waits_until = is_adrift.then_some(now + REST);
         }
+        known.suspects.take_if(|_| self.target.is_some());
         let suspects = known.suspects.get_or_insert(suspects);
         if known.waits_until > Some(now) {
             return Vec::new();
@@ -435,6 +458,41 @@ mod tests {
         *now += if is_needed { TICK } else { LONG_FAILOVER };
         assert!(!record.tick(is_needed, false, *now));
         is_tried
+    }
+
+    /// Bug 3164.
+    #[test]
+    fn under_a_hook_only_its_target_is_accused_and_not_while_the_route_moves() {
+        let node = |name, host| {
+            format!(
+                "[[node]]\nname = '{name}'\naddress = '10.2.{host}.2:7179'\ngateways = ['10.2.{host}.1']\n"
+            )
+        };
+        let text = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\n\
+            steering = { mode = 'routed', hook = true, interface = 'eth0' }\n";
+        let text = text.to_owned() + &node("a", 0) + &node("b", 1) + &node("c", 2);
+        let mut view = View::lone(config::Config::parse(&text).unwrap());
+        let (mut monitor, start) = (IngressMonitor::default(), Instant::now());
+        let silence = Silence {
+            peer: [10, 0, 0, 1].into(),
+            last: None,
+            hold_time: Duration::from_secs(18),
+            is_expiring: false,
+        };
+        for (name, at_s) in [("b", 0), ("a", 8)] {
+            let (map, at) = (
+                std::sync::Arc::make_mut(&mut view.map),
+                start + Duration::from_secs(at_s),
+            );
+            let sound = map.nodes[&view.me].clone();
+            map.nodes
+                .extend(["b", "c"].map(|it| (NodeId::of(it), sound.clone())));
+            map.hook_target = Some(NodeId::of(name));
+            monitor.follow(&view, at);
+            let accused =
+                [2, 7, 8].map(|s| monitor.accuse(&silence, &view, at + Duration::from_secs(s)));
+            assert_eq!(accused, [vec![], vec![], vec![NodeId::of(name)]]);
+        }
     }
 
     #[test]

@@ -152,6 +152,7 @@ impl State {
             suspensions: 0,
             peer_probes: 0,
             vips_stay: false,
+            hook_target: None,
             quarantine: Arc::default(),
             settings: record.settings.clone(),
             settings_version: record.version,
@@ -202,6 +203,7 @@ impl State {
             details.drain_is_forced = record.forced_drains.contains(node);
         }
         state.mark_draining(&mut map);
+        map.renew_hook_target();
         state.map = Arc::new(map);
         state
     }
@@ -465,6 +467,7 @@ impl State {
         cluster_mode::end_pause_if_moved(&self.map, &mut map);
         self.review_peer_checks(&map);
         self.mark_draining(&mut map);
+        map.renew_hook_target();
         if map != *self.map {
             map.version = MapVersion::at(index);
             self.placed = map.version;

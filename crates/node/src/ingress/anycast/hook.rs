@@ -1,6 +1,6 @@
 //! `routed` steering without BGP: the operator's hook points the network's route for the service addresses at one node.
 //!
-//! That node, the *target*, follows from the map. It runs the hook only under its lease, and stops it when either
+//! The map names that node, the *target*. It runs the hook only under its lease, and stops it when either
 //! ends. A cloud may still obey a former target late, so the hook is idempotent, and the target repeats it.
 //! The former target forwards whatever still reaches it, so a move between live nodes loses no packet.
 
@@ -13,7 +13,7 @@ use config::Config;
 use tracing::{info, warn};
 
 /// How long a run may take, and so how long a former target's request may be under way.
-const LONGEST_RUN: Duration = Duration::from_secs(30);
+pub(in crate::ingress) const LONGEST_RUN: Duration = Duration::from_secs(30);
 /// A cloud that takes 3 s has by then obeyed a former target's last request, and the new target's next.
 pub(super) const MOVE_TIME: Duration = Duration::from_secs(10);
 /// Between runs while such a request may still land, or while no peer's packet has come.
@@ -46,11 +46,9 @@ pub enum HookNews {
     Ended(u64, Result<(), String>),
 }
 
-/// The longest-serving of the nodes that peers' packets should come to. So no restart takes the route back.
-pub(super) fn target(map: &Map) -> Option<NodeId> {
-    let fit = map.in_service().filter(|&node| map.attracts_traffic(node));
-    fit.min_by_key(|&node| map.tenure(node))
-        .filter(|_| map.cluster_mode.speaks())
+/// A silent cluster has none.
+pub(in crate::ingress) fn target(map: &Map) -> Option<NodeId> {
+    map.hook_target.filter(|_| map.cluster_mode.speaks())
 }
 
 /// One period as the target, under a lease.
@@ -59,6 +57,8 @@ struct Turn {
     /// When to begin the next run, or to give the present one up.
     timer: Instant,
     is_running: bool,
+    /// Those of the last run.
+    services: Vec<IpAddr>,
     failures: u32,
     /// By IP version: a peer's packet has followed the route.
     has_arrivals: [bool; 2],
@@ -85,12 +85,7 @@ impl Hook {
     pub(super) fn follow(&mut self, name: &str, map: &Map, config: &Config) {
         self.target = target(map);
         self.is_target = self.target == Some(NodeId::of(name));
-        if self.services != config.service_addresses {
-            self.services.clone_from(&config.service_addresses);
-            if let Some(turn) = self.turn.as_mut().filter(|it| !it.is_running) {
-                turn.timer = turn.began;
-            }
-        }
+        self.services.clone_from(&config.service_addresses);
         if let Some(node) = config.node(name) {
             self.gateways.clone_from(&node.gateways);
         }
@@ -112,11 +107,12 @@ impl Hook {
                 began: now,
                 timer: now,
                 is_running: false,
+                services: Vec::new(),
                 failures: 0,
                 has_arrivals: [false; 2],
             }
         });
-        if now < turn.timer {
+        if now < turn.timer && (turn.is_running || turn.services == self.services) {
             return;
         }
         if turn.is_running {
@@ -125,6 +121,7 @@ impl Hook {
             return self.end_run(Err(reason), now);
         }
         (turn.is_running, turn.timer) = (true, now + LONGEST_RUN);
+        turn.services.clone_from(&self.services);
         self.runs += 1;
         out.push_back(HookOrder::Run(self.runs, self.services.clone()));
     }
@@ -240,6 +237,22 @@ mod tests {
         let expected = Vec::from_iter((0..=30).chain([90, 150]));
         assert_eq!(node.run_until(160, Ok(())), expected);
         assert!(!node.hook.has_route(0), "only a packet shows the route");
+    }
+
+    /// Bug 3167.
+    #[test]
+    fn an_address_that_is_added_during_a_run_gets_the_next_at_once() {
+        let mut node = Node::new();
+        node.run_until(90, Ok(()));
+        node.now += LONG_PAUSE;
+        let [HookOrder::Run(run, _)] = node.step(true)[..] else {
+            panic!("no run is due");
+        };
+        let added = vec![IpAddr::from([192, 0, 2, 9])];
+        node.hook.services.clone_from(&added);
+        assert_eq!(node.step(true), []);
+        node.hook.handle(HookNews::Ended(run, Ok(())), node.now);
+        assert_eq!(node.step(true), [HookOrder::Run(run + 1, added)]);
     }
 
     #[test]

@@ -25,6 +25,7 @@ use tracing::warn;
 
 use hook::Hook;
 pub use hook::{HookNews, HookOrder};
+pub(super) use hook::{LONGEST_RUN as LONGEST_HOOK_RUN, target as hook_target};
 pub use liveness::{BfdOrder, BfdOutput, Liveness};
 use uplink::{HOLD_TIME, Route, Terms, Uplink};
 pub use uplink::{UplinkNews, UplinkOrder};

@@ -54,6 +54,7 @@ impl Rack {
             suspensions: 0,
             peer_probes: 0,
             vips_stay: false,
+            hook_target: None,
             cluster_mode: Default::default(),
             last_offer: 1,
             bfd_key: 1,
