@@ -14,7 +14,7 @@ A peer that delays its own OPEN gets the router's AS after 5 s. An eBGP peer's O
 The AS in use is no term of a session. Like a key, it only has to stay allowed. As a term, deleting `local_as` at the end of a merger would reset every router that had already moved.
 
 **A trap:** a route with an empty path had its peer's AS as the neighbour AS. The MEDs of clients in the two ASes would then not have been compared.
-A path with `local_as` is a loop only from eBGP peers. From a router that has moved, it is an ordinary customer's route.
+A path with `local_as` is a loop only from eBGP peers. From a router that has moved, it is an ordinary customer's route. That made prefixes oscillate, so such a path is now [ranked last](bugs/deciding/bug-3186-acquired-customer-oscillates.md).
 
 ## Paths
 
