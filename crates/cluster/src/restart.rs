@@ -119,7 +119,7 @@ fn after_vote(stage: RestartStage) -> Option<RestartStage> {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use ids::{Epoch, LogIndex, Tenure};
 
     use super::RestartFinding::{Outage, Ready, Timeout};
@@ -130,7 +130,7 @@ pub(crate) mod tests {
 
     const NAMES: [&str; 3] = ["a", "b", "c"];
 
-    pub(crate) fn first_map(in_service: &[&str]) -> Map {
+    fn first_map(in_service: &[&str]) -> Map {
         let node = |name: &str| NodeSettings {
             name: name.into(),
             zone: None,

@@ -611,3 +611,35 @@ impl State {
         }
     }
 }
+
+/// Bug 3164.
+#[test]
+fn a_hooks_target_stays_while_it_is_fit_and_does_not_return_before_the_others_were_tried() {
+    let node = |name: &str| crate::NodeSettings {
+        name: name.into(),
+        zone: None,
+    };
+    let record = Record::from_file(crate::Settings {
+        text: String::new(),
+        nodes: ["a", "b", "c"].map(node).into(),
+        vips: 1,
+        timing: Default::default(),
+        import_fingerprint: 0,
+        history: String::new(),
+    });
+    let map = &mut Map::clone(&State::genesis(7, (&record, record.stamp), &[], 1, 1).map);
+    (map.nodes.values_mut()).for_each(|it| it.tenure = Some(crate::Tenure(1)));
+    let mut targets = Vec::new();
+    for _ in 0..4 {
+        map.renew_hook_target();
+        let accused = map.hook_target.unwrap();
+        targets.push(accused);
+        let [during, afterwards] = [Some(crate::Fault::Unheard), None].map(|fault| {
+            map.nodes.get_mut(&accused).unwrap().fault = fault;
+            map.renew_hook_target();
+            map.hook_target.unwrap()
+        });
+        assert!(during != accused && afterwards == during);
+    }
+    assert!(targets[0] != targets[2] && targets[0] == targets[3]);
+}
