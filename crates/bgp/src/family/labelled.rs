@@ -110,10 +110,11 @@ impl Labelled {
         if field.has_label_stacks && !field.is_withdrawal {
             return Some((stack, None));
         }
-        let has_valid_rd = |depth: usize| matches!(body[3 * depth..], [0, 0..=2, ..]);
         // Those who repeat a stack leave the traffic class of each label zero.
         let repeats_stack = || labels[1..stack].iter().all(|it| it[2] & 0x0e == 0);
-        let valid_rds = self.has_rd().then(|| [1, stack].map(has_valid_rd));
+        let valid_rds = self
+            .has_rd()
+            .then(|| [1, stack].map(|depth| has_valid_rd(body, depth)));
         Some(match (valid_rds, field.ambiguous_labels) {
             (Some([true, false]), _) => (1, None),
             (Some([false, true]), _) => (stack, None),
@@ -149,6 +150,16 @@ impl Labelled {
     }
 }
 
+fn has_valid_rd(body: &[u8], depth: usize) -> bool {
+    matches!(body[3 * depth..], [0, 0..=2, ..])
+}
+
+/// Without the bottom-of-stack bit, a router that follows RFC 3107 would read on for more labels.
+fn payload_of(labels: &[u8]) -> Option<OpaquePayload> {
+    let (last, all_but_last) = labels.split_last()?;
+    OpaquePayload::of_parts(&[all_but_last, &[last | 1]])
+}
+
 impl Codec for Labelled {
     fn framing(&self) -> Framing {
         Framing::Bits
@@ -173,9 +184,7 @@ impl Codec for Labelled {
         if depth > MOST_LABELS.into() {
             return Err(Flaw::BadPayload);
         }
-        // Without the bit, a router that follows RFC 3107 would read on for more labels.
-        let (all_but_last, last) = labels.split_at(labels.len() - 1);
-        OpaquePayload::of_parts(&[all_but_last, &[last[0] | 1]]).ok_or(Flaw::BadPayload)
+        payload_of(labels).ok_or(Flaw::BadPayload)
     }
 
     fn read_otherwise(
@@ -185,17 +194,28 @@ impl Codec for Labelled {
         key: &mut Vec<u8>,
     ) -> Option<OpaquePayload> {
         let (&bits, body) = nlri.split_first()?;
-        (!(field.is_withdrawal && body.starts_with(&WITHDRAWN))).then_some(())?;
         let (depth, other) = self.depth(bits, body, field)?;
         if let Some(other) = other {
             self.split((bits, body), other, key)?;
             return Some(OpaquePayload::default());
         }
-        // It may repeat an announcement that was read as a stack, here or before a hand-over.
+        let takes_stacks = field.ambiguous_labels == AmbiguousLabels::Stack;
+        let may_have = |depth| !self.has_rd() || has_valid_rd(body, depth);
+        // It may repeat an announcement's one label, without the bit.
+        if field.is_withdrawal && depth > 1 {
+            (takes_stacks && may_have(1)).then_some(())?;
+            return payload_of(self.split((bits, body), 1, key)?);
+        }
+        // Or a stack, as that was read here or before a hand-over.
         let (announced, other) = self.depth(bits, body, field.as_announcement())?;
-        let announced = other.unwrap_or(announced);
+        let announced = match field.is_withdrawal && body.starts_with(&WITHDRAWN) {
+            // Nearly all of these are ordinary withdrawals, which should cost no second lookup.
+            true if !self.has_rd() && !takes_stacks => return None,
+            true => Some(announced).filter(|&it| may_have(it))?,
+            false => other.unwrap_or(announced),
+        };
         (announced != depth).then_some(())?;
-        OpaquePayload::new(self.split((bits, body), announced, key)?)
+        payload_of(self.split((bits, body), announced, key)?)
     }
 
     fn write(&self, key: &[u8], payload: &[u8], out: &mut Vec<u8>) {

@@ -188,6 +188,28 @@ fn a_withdrawal_is_taken_for_an_unusual_stack_only_if_the_route_has_that_stack()
 }
 
 #[test]
+fn bug_3043_a_withdrawal_that_repeats_the_labels_finds_its_route_however_it_is_read() {
+    let check = |(family, most_labels, meaning), announced: &str, withdrawn: &str| {
+        let mut session = Session::new(family, most_labels);
+        session.dialect.ambiguous_labels = meaning;
+        assert_eq!(session.announce(announced).len(), 1);
+        assert_eq!(session.withdraw(withdrawn), [""; 0], "{withdrawn}");
+    };
+    for most_labels in [0, 6] {
+        let session = |family| (family, most_labels, AmbiguousLabels::Stack);
+        let stack = "60 800000 000641 20010db80003";
+        check(session(Family::Ipv6Labelled), stack, stack);
+        let stack = &format!("a0 800000 000641 {RD} 20010db80003");
+        check(session(Family::Vpnv6), stack, stack);
+        let [with_bit, without] = [1, 0].map(|bit| format!("48 00064{bit} 200111b80001"));
+        check(session(Family::Ipv6Labelled), &with_bit, &without);
+    }
+    // The route distinguisher shows that this is a stack.
+    let stack = "a0 800000 03e811 0000fde800000001 20010db80003";
+    check((Family::Vpnv6, 0, AmbiguousLabels::Refuse), stack, stack);
+}
+
+#[test]
 fn bug_916_a_peer_with_the_block_in_its_key_withdraws_only_the_block_that_it_names() {
     let block = |size_and_base| format!("0011 {RD} 0001 0001 {size_and_base}");
     for (has_block_in_key, withdrawn, left) in [
