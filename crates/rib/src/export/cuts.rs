@@ -16,13 +16,11 @@ const LEAST_SHARED_OF_A_BUCKET: usize = if cfg!(test) { 4 } else { 64 };
 pub(super) const PLACE: Position = u32::MAX as Position;
 
 /// The positions of some of the rows, in order. They are enough to place a cut after so many.
-pub(super) fn sample<F: TableFormat>(
-    table: &Table<F>,
-    rows: &Rows<'_, F>,
-    fitting: usize,
-) -> Vec<Position> {
+pub(super) fn sample<F: TableFormat>(rows: &Rows<'_, F>, fitting: usize) -> Vec<Position> {
     let some = (rows.rows.iter()).step_by(stride(rows.rows.len(), fitting));
-    let mut positions = Vec::from_iter(some.filter_map(|row| table.position(&row.key)));
+    // The row for a default route of our own is no reason for a cut.
+    let is_of_table = |row: &&Row<F>| !row.new.is_empty() || row.old != Some(0..0);
+    let mut positions = Vec::from_iter(some.filter(is_of_table).map(Row::position));
     positions.sort_unstable();
     positions
 }

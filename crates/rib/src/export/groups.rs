@@ -34,8 +34,6 @@ pub(super) struct GroupState {
     /// For the steps that it takes alone, and for those that it shares.
     pub(super) row_limits: [RowLimit; 2],
     pub(super) sliver: Option<Sliver>,
-    /// The turns that were too short for its `one_step`, since the last was sent. Each trim forgives one.
-    pub(super) one_step_turns: u8,
     /// For how many more trims its slow readers are expected to take each kind of [`Stride`].
     strides: [u8; 3],
     idle_trims: u64,
@@ -73,7 +71,6 @@ impl Groups {
                 was_cut: [false; 2],
                 row_limits: Default::default(),
                 sliver: None,
-                one_step_turns: 0,
                 strides: [0; 3],
                 idle_trims: 0,
             }
@@ -176,7 +173,6 @@ impl Groups {
             (state.idle_trims, state.was_cut) = (state.idle_trims + 1, [false, state.was_cut[0]]);
             state.strides = state.strides.map(|left| left.saturating_sub(1));
             state.row_limits[1].trim();
-            state.one_step_turns = state.one_step_turns.saturating_sub(1);
             let stays = state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1;
             if !stays {
                 self.sieve.remove(&state.group);

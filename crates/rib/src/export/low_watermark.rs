@@ -32,13 +32,13 @@ impl LowWatermark {
         self.followers = [None; 2];
     }
 
-    /// It does not pass a `milestone` to which peers may yet go.
-    pub(super) fn raise(&mut self, changed: LogIndex, milestone: Option<LogIndex>) -> LogIndex {
+    /// It does not pass an `awaited` index, to which peers may yet go.
+    pub(super) fn raise(&mut self, changed: LogIndex, awaited: Option<LogIndex>) -> LogIndex {
         let last = std::mem::replace(&mut self.last, changed);
         self.recent.rotate_left(1);
         self.recent[LOW_WATERMARK_LAG - 1] = std::mem::take(&mut self.has_backlog).then_some(last);
         let wanted = self.recent.iter().flatten().next().unwrap_or(&changed);
-        let wanted = (self.followers.iter().flatten().chain(&milestone)).fold(wanted, Ord::min);
+        let wanted = (self.followers.iter().flatten().chain(&awaited)).fold(wanted, Ord::min);
         self.index = self.index.max(*wanted);
         self.followers = [None, self.followers[0]];
         self.index

@@ -307,6 +307,9 @@ impl Pull<'_> {
         within: Span,
         work: Work,
     ) -> Option<Position> {
+        if self.awaits_changed_pages(lane) {
+            return None;
+        }
         // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
         let allowed = Allowed {
             work,

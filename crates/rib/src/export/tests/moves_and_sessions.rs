@@ -34,6 +34,8 @@ struct Disturbances {
     refreshes: u32,
     /// To all clients. They edit every route.
     policies: u32,
+    /// An exporter's turn has room for only a few pages, and the hosts go on moving between two.
+    has_short_turns: bool,
 }
 
 fn host(number: u32) -> Prefix {
@@ -224,7 +226,8 @@ fn forget_unpinned(bench: &mut Bench, clients: &[Client]) {
     bench.exporter.trim();
 }
 
-fn run(seed: u64, disturbances: Disturbances) {
+/// Returns how many steps over all changed pages have taken several turns.
+fn run(seed: u64, disturbances: Disturbances) -> usize {
     let (rng, mut bench) = (
         &mut StdRng::seed_from_u64(seed),
         Bench::new(config("", &[""])),
@@ -232,6 +235,12 @@ fn run(seed: u64, disturbances: Disturbances) {
     let happens = |one_in: u32, rng: &mut StdRng| one_in > 0 && rng.random_ratio(1, one_in);
     bench.exporter.limits.crowd_views = *[2, 16].choose(rng).unwrap();
     (bench.exporter).limit_ranges(*[0, usize::MAX].choose(rng).unwrap());
+    if disturbances.has_short_turns {
+        // By counted work, or by a clock that gains with every row.
+        let (step_changes, tick_us) = [(1, 0), (16, 400)][seed as usize % 2];
+        bench.exporter.limits.step_changes = step_changes;
+        guard::count_readings_as(std::time::Duration::from_micros(tick_us));
+    }
     let mut network = Network::load(&mut bench);
     let mut clients = Vec::from_iter((0..4).map(|n| Client::new(n, &mut bench, &network)));
     let speeds = [0; 4].map(|_| *[0.2, 0.5, 1.0].choose(rng).unwrap());
@@ -284,6 +293,18 @@ fn run(seed: u64, disturbances: Disturbances) {
             if !is_busy || rng.random_bool(speed) {
                 is_done &= client.pull(&mut bench, &network, pace) == Pulled::UpToDate;
             }
+            // The exporter's next turn comes at once, however slowly the client reads.
+            for _ in 0..1000 {
+                let attempts = &bench.exporter.steps.attempts;
+                if !disturbances.has_short_turns || !attempts.are_awaited_by(client.peer.address) {
+                    break;
+                }
+                if is_busy {
+                    network.move_some(&mut bench, 2, turn, rng);
+                    network.withdraw_replaced(&mut bench);
+                }
+                client.pull(&mut bench, &network, pace);
+            }
         }
         if rng.random_bool(0.2) {
             forget_unpinned(&mut bench, &clients);
@@ -295,16 +316,20 @@ fn run(seed: u64, disturbances: Disturbances) {
     }
     let due = network.routes();
     assert!(clients.iter().all(|client| client.routes == due));
+    let ways = bench.exporter.steps.ways_taken.iter();
+    ways.filter(|&&way| way == "changed pages in several turns")
+        .count()
 }
 
-fn search(disturb: impl Fn(&mut Disturbances)) {
+fn search(disturb: impl Fn(&mut Disturbances)) -> usize {
     let knob = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
     let (first, mut disturbances) = (knob("SEED", 0), Disturbances::default());
     disturb(&mut disturbances);
-    for seed in first..first + knob("RUNS", 100) {
+    let each = (first..first + knob("RUNS", 100)).map(|seed| {
         let ran = std::panic::catch_unwind(|| run(seed, disturbances));
-        assert!(ran.is_ok(), "seed {seed}");
-    }
+        ran.unwrap_or_else(|_| panic!("seed {seed}"))
+    });
+    each.sum()
 }
 
 /// Bug 3040.
@@ -328,4 +353,14 @@ fn a_takeover_in_a_first_table_keeps_the_order() {
 #[test]
 fn all_of_that_holds_together_and_with_refreshes() {
     search(|it| (it.restarts, it.takeovers, it.refreshes, it.policies) = (50, 15, 40, 20));
+}
+
+/// Bugs 3004 and 1910.
+#[test]
+fn and_if_the_changed_pages_take_many_turns_to_encode() {
+    let long_steps = search(|it| {
+        (it.restarts, it.refreshes, it.policies) = (50, 40, 15);
+        it.has_short_turns = true;
+    });
+    assert!(long_steps > 0);
 }
