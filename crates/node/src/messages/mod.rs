@@ -46,6 +46,8 @@ pub(crate) enum Reading {
     Prompt,
     /// It reads each offer in time, but its own window or link keeps the next one waiting.
     Steady,
+    /// It goes on reading, but was offered more than it reads in time.
+    Late,
     /// It is behind, but its TCP does not answer either, so the fault may be the network's.
     Unheard,
     Slow,

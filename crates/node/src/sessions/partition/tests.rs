@@ -321,11 +321,13 @@ fn slow_readers_hold_each_of_their_chunks_whole_and_once() {
         meter.read(slots)
     };
     assert_eq!(read(Reading::Prompt, true).slow_output_bytes, 0);
-    for is_overfull in [false, true] {
-        let usage = read(Reading::Unheard, is_overfull);
-        assert_eq!(usage.unread.len(), 1);
-        assert_eq!(usage.spared.is_empty(), is_overfull);
-        assert_eq!(usage.slow_output_bytes > 0, is_overfull);
+    for reading in [Reading::Late, Reading::Unheard] {
+        for is_overfull in [false, true] {
+            let usage = read(reading, is_overfull);
+            assert_eq!(usage.unread.len(), 1);
+            assert_eq!(usage.spared.is_empty(), is_overfull);
+            assert_eq!(usage.slow_output_bytes > 0, is_overfull);
+        }
     }
     let usage = read(Reading::Slow, false);
     assert_eq!(usage.slow_output_bytes, usage.output_bytes + 60_000);

@@ -631,6 +631,21 @@ fn a_peer_that_answers_and_does_not_read_is_slow_on_every_copy_until_it_reads() 
     assert_eq!(cluster.reading_after(0.2), Reading::Prompt);
 }
 
+/// Bug 3005.
+#[test]
+fn one_that_goes_on_reading_is_only_late_however_much_it_was_offered() {
+    let mut cluster = with_unread_output(Answer::Nothing);
+    (0..50).for_each(|_| cluster.owner.fsm.send(vec![0; 2000]));
+    let readings = Vec::from_iter((0..100).map(|tick| {
+        cluster.segment(0, 19 + 500 * tick, u16::MAX, &[]);
+        cluster.reading_after(1.5 * TICK.as_secs_f64())
+    }));
+    assert!(!readings.contains(&Reading::Slow));
+    assert_eq!(readings.last(), Some(&Reading::Late));
+    cluster.answer = Answer::Stuck;
+    assert_eq!(cluster.reading_after(2.5), Reading::Slow);
+}
+
 #[test]
 fn one_that_falls_silent_is_only_unheard_however_long_that_lasts() {
     let mut cluster = with_unread_output(Answer::Nothing);

@@ -14,6 +14,8 @@ use crate::sessions::journal::{Hearing, Record};
 
 /// Output is charged to a peer that has left it unacknowledged for this long.
 const SLOW_AFTER: Duration = Duration::from_secs(2);
+/// It goes on reading if it takes so much in that time. How much waits for it is then our own choice.
+const STEADY_BYTES: u64 = 4 << 10;
 /// A few KEEPALIVEs are not worth it.
 const FEW_BYTES: u64 = 256;
 
@@ -21,6 +23,8 @@ pub(super) struct ReadingMeter {
     /// What the journal has been told.
     verdict: Reading,
     mark: Option<Mark>,
+    /// What it had acknowledged when that last rose by [`STEADY_BYTES`], and until when it so counts as reading.
+    progress: (u64, Instant),
     /// Rises while its output is backed up, and falls four times as fast while it is not.
     full_for: Duration,
     /// The peer has been slow since it was last level. While export is slower still, such a peer looks prompt.
@@ -41,6 +45,10 @@ impl ReadingMeter {
             verdict: replica.reading,
             full_for: 2 * SLOW_AFTER * u32::from(replica.reading == Reading::Steady),
             mark: Some(Mark::at(replica.written, now)),
+            progress: (
+                replica.unacked_range().start,
+                now + SLOW_AFTER * u32::from(replica.reading == Reading::Late),
+            ),
             has_caused_backlog: false,
         }
     }
@@ -69,6 +77,9 @@ impl ReadingMeter {
             self.mark = is_unread(written).then(|| Mark::at(written, now));
             self.verdict = Reading::Prompt;
         }
+        if sample.acked >= self.progress.0 + STEADY_BYTES {
+            self.progress = (sample.acked, now + SLOW_AFTER);
+        }
         if let Some(mark) = &mut self.mark {
             let is_known_outage = tick.is_pause() || sample.hearing == Hearing::Deaf;
             if is_known_outage {
@@ -79,9 +90,11 @@ impl ReadingMeter {
                 // After an outage our TCP may back off for as long again (RFC 6298).
                 mark.slow_at = (mark.slow_at + 2 * tick.length()).max(now + SLOW_AFTER);
             }
-            self.verdict = match self.verdict {
-                Reading::Slow => Reading::Slow,
-                _ if now >= mark.slow_at => Reading::Slow,
+            let is_slow =
+                matches!(self.verdict, Reading::Late | Reading::Slow) || now >= mark.slow_at;
+            self.verdict = match is_slow {
+                true if now < self.progress.1 => Reading::Late,
+                true => Reading::Slow,
                 _ if now >= mark.late_at => Reading::Unheard,
                 _ => Reading::Prompt,
             };
@@ -93,8 +106,11 @@ impl ReadingMeter {
         if self.verdict == Reading::Prompt && (self.full_for >= SLOW_AFTER || follows_milestones) {
             self.verdict = Reading::Steady;
         }
-        self.has_caused_backlog = matches!(self.verdict, Reading::Steady | Reading::Slow)
-            || self.has_caused_backlog && !fsm.proposed().adj_rib_out().is_level();
+        self.has_caused_backlog = matches!(
+            self.verdict,
+            Reading::Steady | Reading::Late | Reading::Slow
+        ) || self.has_caused_backlog
+            && !fsm.proposed().adj_rib_out().is_level();
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));
         }
