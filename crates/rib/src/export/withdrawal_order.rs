@@ -169,6 +169,18 @@ impl Lane<'_> {
                 > self.source.changes_in(pages, since_rules)
     }
 
+    /// Whether some pages would take the present rules at an index, and then go to a further target from before those.
+    /// That step would have no former rules to compare them with.
+    fn escapes_comparison(&self, past: &Past, pages: Span, index: LogIndex) -> bool {
+        let changes_after = |index| self.source.changes_in(pages, index);
+        let is_between =
+            |&target: &LogIndex| index < target && target < self.last_change.in_force_by;
+        past.scope == Scope::Whole
+            && past.view.rules.fingerprint != self.now.rules.fingerprint
+            && (self.targets().filter(is_between).max())
+                .is_some_and(|target| changes_after(index) > changes_after(target))
+    }
+
     /// Whether the encoder can tell that the present rules and filter add nothing to routes which predate the rules.
     fn can_compare(&self, view: View) -> bool {
         let has_same_import = view.rules == self.now.rules
@@ -237,18 +249,21 @@ impl Lane<'_> {
         }
         let (extent, scope) = self.first_pages(past, span, most_changes);
         let pages = Span::new(span.start, extent.end);
+        let present_only = || Next::PresentOnly(extent_of(pages, past.scope));
         let is_compared = scope == Scope::Whole || view.rules != self.now.rules;
         if is_compared && !self.can_compare(view) && self.predates_rules(view, pages) {
-            return Next::PresentOnly(extent_of(pages, past.scope));
+            return present_only();
         }
         // New rules and filters wait for no round, as end markers and further filters wait for them.
         let waiting = |extent: Extent| match (past.scope, scope) {
             _ if view.is_stale => Next::Waiting,
+            _ if self.escapes_comparison(past, pages, view.index) => present_only(),
             (Scope::Whole, Scope::Whole) => Next::Own(extent, Scope::Held),
             (Scope::Whole, _) => Next::Untouched(extent.end),
             _ => Next::Waiting,
         };
         let deferring = |extent, target| match scope {
+            _ if self.escapes_comparison(past, pages, target) => present_only(),
             Scope::Whole => Next::Own(extent, Scope::DeferringWhole(target)),
             _ => Next::Own(extent, Scope::Deferring(target)),
         };
