@@ -25,10 +25,10 @@ There were four causes, and ranges were only the first.
 
 ## The rules
 
-- **The list** (`export/running_ahead.rs`) has at most 8,192 positions in a table, and one for each 32 bytes of the peer's share of memory. Each pull brings it to the present while the table is calm, and otherwise when its view is the oldest. A position leaves when its range has the same view.
+- **The list** (`export/running_ahead.rs`) has at most 8,192 positions in a table, and one for each 32 bytes of the peer's share of memory. Each pull brings it to the present while the table is calm, and otherwise when its view is the oldest. If that is more than a quarter of the share, it goes [in parts](bugs/export/bug-3005-routes-ahead-close-reading-clients.md). A position leaves when its range has the same view.
 - **Every step of a range leaves the listed routes out** (`export/picked.rs`). A hash of those is part of the step's name, so following, merging and milestones work as before among peers that have the same ones in that page.
 - **When a table gets busy,** each peer's list goes on to where the longest on its node ended. Otherwise the lists differ by when each peer last asked.
-- **A listed route that cannot be sent,** for the quarantine or for its length, becomes an ordinary range.
+- **A listed route that cannot be sent,** for the quarantine, becomes an ordinary range.
 - **The table remembers** the positions of its last 8,192 changes, bursts included. A burst that grows beyond that is a flood, and is forgotten. Confirmations count as changes.
 - **A peer that is slower than the changes** gets no new positions once they take 2 s of its reading. Its backlog gets at least half as many bytes as they do.
 - **An offer** to a peer whose window has held it up for 2 s ends at what the peer reads in half a second (`exporting/offer_size.rs`). Below 128 KB/s a calm table's backlog goes in steps of 32 KiB, which are cached apart.
@@ -84,4 +84,4 @@ All runs were of 454c960a with LTO, on four cores that other work shared.
   A first table is overtaken only 15 s after its owner began to serve it, and each takeover begins those again. The run with 4833e38c had the fewest.
 - In another run, with more to write out, the sessions went to 4833e38c. That release's pauses then timed out for 120 s, and it refused the way back.
 - An export policy that changes while many peers have lists delays prompt clients: [bug 2840](bugs/export/bug-2840-routes-ahead-delay-a-prompt-client.md).
-- By reading only: a refresh or new rules may turn more listed routes into ranges than `most_ranges` allows, if they are long enough. `wait --index`, `why` and forgotten old values were not run beside a list.
+- `wait --index`, `why` and forgotten old values were not run beside a list.

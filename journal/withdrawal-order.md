@@ -67,6 +67,7 @@ A tester added these ([bug 1910](bugs/export/bug-1910-no-order-under-a-new-polic
 - **No round begins inside a first table.** An unsent range goes to the present, so it could miss the routes of a target. The sent pages that have withdrawals wait.
   Only replacements from during the session count: the table of hashes finds an older one for nearly every withdrawal, and none would ever overtake a first table.
   The search then found that a link of shared output may not take a later range to have the routes of an earlier index, as that range may have been first sent.
+  The index at which the table began is [journalled](bugs/export/bug-3042-takeover-in-a-first-table.md), and [End-of-RIB waits](bugs/export/bug-3041-end-of-rib-takes-moving-macs-away.md) for the round after it.
 - **A new filter or policy applies to deferred routes as to any other,** as a refresh does. A range that waits for its round takes the new ones in place, so end markers and further filters do not wait.
 - **A new policy may hide a route that was gone when it came into force, but neither reveal nor edit it.** The encoder compares both policies in the pages that changed between the view and that moment. If a page fails, all changed pages go to the present in one step, whose announcements come first.
 
