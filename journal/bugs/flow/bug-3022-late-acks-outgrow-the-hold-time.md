@@ -21,7 +21,8 @@ The peers took that for a round trip. A lost segment then stayed missing, and it
 
 **The tests.** `nor_do_those_of_a_crowd_whose_input_commits_slowly` is seeded. The others are `a_gap_means_nothing_before_the_timeout_that_our_late_acks_have_given_the_peer`, `a_gap_accuses_nobody_before_the_peers_timeout` and `a_late_thread_accuses_nobody_for_a_third_of_the_hold_time`.
 
-**What is left.** Two segments for each session are promised before anything is known. When all 6,000 use them at once, those wait for seconds, and the peers' median timeout still reaches 1.4 to 1.8 s instead of 2.5 to 7.
+**What is left.** Two segments for each session are promised before anything is known. When all 6,000 use them at once, those wait for seconds, and the peers' median timeout still reaches 0.8 to 1.8 s instead of 2.5 to 7.
+The case passed three runs of three. Without the outage no ingress address moved, and the longest silence was 1.9 s. With it one moved, and the silence was 4.3 and 6.7 s of 9, which was not traced.
 The timing of our lateness does not move with a session. After a takeover only the 3 s of [bug 3023](../ingress/bug-3023-one-lost-segment-moves-ingress.md) apply.
 
 **A wrong guess.** That the ingress node's policer dropped new connections' segments.

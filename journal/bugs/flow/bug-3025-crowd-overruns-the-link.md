@@ -15,6 +15,7 @@ That is 65 kbit/s a client, with no sum for the node: 15 waiting clients for eac
 
 **The tests.** `crates/tcp/tests/budget/overdue.rs` draws hold times, message lengths, rates and threads from a seed, and checks both the rate and the longest wait for a whole message.
 The case then lost no session and took no node out, with a longest silence of 1.7 s. Its tables are 1,218 MB, which three such links cannot carry in P3's 30 s: they took 39.8 s, where 38.0 is the least.
+With `CLIENTS=4200` they fit. That passes in 26 s, and 0.3.0 took two healthy nodes out and lost a session.
 
 **The cost.** A client that waits in line gets one message in a ninth of its hold time, instead of 8 KB a second. No table ends later for that.
 

@@ -10,3 +10,6 @@ Load on the nodes alone did not show it in the simulator: no failover in 16 runs
 
 **Why no rule can help.** Until it answers, a slow client sends us just what one does whose packets the ingress node's port drops: nothing. A hold time of 3 s leaves no time to wait and see.
 The needless failover costs nothing if the next node is sound, and the omitted one ends sessions. Why one client heard nothing for 4.1 s is still not known.
+
+**Two other causes are mended:** gaps behind our own late ACKs and a late thread's own stalls ([bug 3022](../flow/bug-3022-late-acks-outgrow-the-hold-time.md)), and a slow peer's lost segment ([bug 3023](bug-3023-one-lost-segment-moves-ingress.md)).
+The story of slow clients still fails, and no run on separate machines has followed.

@@ -42,3 +42,5 @@ At 80,000 UPDATEs a second, each in a frame of its own, that is about 2% of one 
 **No other attempt is in sight** for `DOOR=1`, which still shows for 20 of 20 peers. The Cease has reached only the dead node and is gone from the peer's kernel, so no survivor can learn of it.
 
 **A second reader** has since found that what is left [is a limit in part](../../checked-limits.md).
+
+**To shorten the Restart Time after a reset that lies beyond what we have received** would not mend `DOOR=1`, by reading. There the peer's own reset dies with the Cease, and the one that answers our probe is exactly at our ACK.

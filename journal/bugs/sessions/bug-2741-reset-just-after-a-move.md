@@ -28,3 +28,5 @@ Nodes do not report the end of their replays. That would only shorten a wait in 
 **Its test.** `a_reset_just_after_a_move_overtakes_no_cease` draws the order and the times of the segments from a seed. The helper of `restart_tests.rs` makes its sessions by a takeover, and now resets them a second later.
 
 **Its cost.** The Restart Time of a peer that resets just after a takeover begins up to a second later.
+
+Each of the two cases then passed eight runs of eight. That alone says little of failures so rare, and the one with BIRD was never traced: its Cease may have died with the ingress node, as in bug 309.
