@@ -23,6 +23,8 @@ const NAMED: usize = 5;
 const IS_NAMED: &str = "named";
 /// A command held this entry before the edit.
 const WAS_HELD: &str = "was held";
+/// The edit gave an order for a route that expires.
+const IS_TIMED: &str = "timed";
 /// The edit has a mark for each entry that it named. Those of 0.3.0 have none.
 const IS_EXACT: &str = "exact";
 
@@ -175,19 +177,23 @@ impl Edits {
         self.0.is_empty()
     }
 
-    /// Records a change, before which commands `held` these orders.
+    /// Records a change that leads to `new`, and before which commands `held` these orders.
     pub(crate) fn add(
         &mut self,
         revision: String,
         authorship: Authorship,
         changes: &[Change],
-        held: &BTreeSet<Order>,
+        (held, new): (&BTreeSet<Order>, &Config),
     ) {
         let mut marks = BTreeSet::from_iter(changes.iter().flat_map(Change::marks));
         for order in authorship.orders.keys() {
             let name = order.to_string();
             marks.insert(mark(IS_NAMED, &name));
             marks.extend(held.contains(order).then(|| mark(WAS_HELD, &name)));
+            if let Order::Route(key) = order {
+                let end = new.routes.get(key).and_then(|it| it.expires);
+                marks.extend(end.map(|_| mark(IS_TIMED, "")));
+            }
         }
         let peers = authorship.added_peers.iter();
         marks.extend(peers.map(|&it| mark(IS_NAMED, &name_of_peer(it))));
@@ -223,6 +229,17 @@ impl Edits {
     /// The edit that made this revision, if that changed anything.
     pub(crate) fn of(&self, revision: &str) -> Option<&Edit> {
         self.0.iter().find(|it| it.revision == revision)
+    }
+
+    /// Those since an earlier version of this history, whose numbers only grow. The expiries of 0.3.0 are left out.
+    pub(crate) fn after(&self, version: u64) -> impl Iterator<Item = &Edit> {
+        let number = |it: &Edit| it.revision.split('-').next()?.parse().ok();
+        let since = (self.0.iter()).take_while(move |it| number(it) > Some(version));
+        since.filter(|it| it.by.is_some() || !it.is_inexact() || it.marks.is_none())
+    }
+
+    pub(crate) fn adds_a_timed_route(&self, revision: &str) -> bool {
+        self.of(revision).is_some_and(|it| it.has(IS_TIMED, ""))
     }
 
     /// Whether `peer add` has named this entry since any file was applied, so that none removes it unseen.
@@ -310,7 +327,13 @@ mod tests {
 
     fn add(edits: &mut Edits, revision: &str, by: &str, origin: Origin, changes: &[Change]) {
         let authorship = Authorship::new(Some(by.into()), origin);
-        edits.add(revision.into(), authorship, changes, &BTreeSet::new());
+        let any = Config::shared(&crate::file(1)).unwrap();
+        edits.add(
+            revision.into(),
+            authorship,
+            changes,
+            (&BTreeSet::new(), &any),
+        );
     }
 
     fn undone(edits: &Edits, has_edit: Option<&str>, changes: &[Change]) -> Vec<Undone> {

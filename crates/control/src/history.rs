@@ -17,6 +17,8 @@ use crate::splice::Splice;
 use crate::tokens::Tokens;
 
 const KEPT_VERSIONS: usize = 20;
+/// Beyond so many, the versions of timed routes are the first to go, as a program may add one every second.
+const KEPT_TIMED_VERSIONS: usize = 5;
 /// Older versions are dropped beyond this, though never the one just replaced.
 const KEPT_BYTES: usize = 4 << 20;
 /// Texts beyond so many bytes are saved as splices, though never the one just replaced. Every change
@@ -208,14 +210,24 @@ impl History {
 
     /// The history once `text`, now in force as `version`, has been replaced.
     pub fn after(&self, version: u64, text: &str, entry: Entry) -> History {
-        let mut earlier = VecDeque::from([(self.current(version), text.to_owned())]);
-        let mut bytes = text.len();
-        let older = self.earlier.iter().take(KEPT_VERSIONS - 1);
-        let fitting = older.take_while(|(_, text)| {
-            bytes += text.len();
-            bytes <= KEPT_BYTES
-        });
-        earlier.extend(fitting.cloned());
+        let mut earlier = self.earlier.clone();
+        earlier.push_front((self.current(version), text.to_owned()));
+        // A version that keeps the text takes no room from the way back.
+        let most_bytes = if text.is_empty() {
+            usize::MAX
+        } else {
+            KEPT_BYTES
+        };
+        let bytes = |all: &VecDeque<(_, String)>| all.iter().map(|it| it.1.len()).sum::<usize>();
+        while earlier.len() > KEPT_VERSIONS || earlier.len() > 1 && bytes(&earlier) > most_bytes {
+            let is_timed = |&at: &usize| self.edits.adds_a_timed_route(&earlier[at].0.revision);
+            let at = (KEPT_TIMED_VERSIONS..earlier.len()).rfind(is_timed);
+            let at = at.unwrap_or(earlier.len() - 1);
+            let (_, text) = earlier.remove(at).expect("it is in the list");
+            if let Some(older) = earlier.get_mut(at).filter(|it| it.1.is_empty()) {
+                older.1 = text;
+            }
+        }
         History {
             revision: Some(entry.revision(version + 1)),
             expiries: None,
@@ -277,7 +289,7 @@ impl History {
         self.set_held(new.orders().into_keys().filter(is_held));
         self.by.clone_from(&authorship.by);
         let revision = (self.revision.clone()).expect("it was drawn for this version");
-        self.edits.add(revision, authorship, changes, &held);
+        self.edits.add(revision, authorship, changes, (&held, new));
     }
 
     /// The history once routes have expired, which has left `new`. The version in force stays so, without them.
@@ -288,12 +300,10 @@ impl History {
         history
     }
 
-    /// The same for a version that keeps the text, as a confirmation does. It takes no room from the way back.
+    /// The same for a version that keeps the text, as a confirmation does.
     pub fn after_repeat(&self, version: u64, entry: Entry) -> History {
         let mut history = self.after(version, "", entry);
         history.is_rollback = self.is_rollback;
-        history.earlier.truncate(1);
-        (history.earlier).extend(self.earlier.iter().take(KEPT_VERSIONS - 1).cloned());
         history
     }
 
@@ -389,11 +399,12 @@ impl History {
         })
     }
 
-    /// The revisions of those since an earlier `version`.
-    pub(crate) fn changes_after(&self, version: u64, in_force: &str) -> Vec<String> {
+    /// How many of those have come since an earlier `version`.
+    pub(crate) fn changes_after(&self, version: u64, in_force: &str) -> usize {
         let place = self.earlier.iter().position(|it| it.0.has_number(version));
-        let since = self.changes(in_force).take_while(|it| Some(it.1) <= place);
-        since.map(|it| it.0).collect()
+        self.changes(in_force)
+            .take_while(|it| Some(it.1) <= place)
+            .count()
     }
 
     /// The revision of the newest.

@@ -68,9 +68,9 @@ impl History {
     /// The plan for the `wanted` orders of a file, or of the earlier version that a rollback goes `back_to`.
     pub(crate) fn plan(&self, in_force: &Config, wanted: &Orders, back_to: Option<u64>) -> Plan {
         let (present, held) = (in_force.orders(), self.held(in_force));
-        let since = back_to.map_or(Vec::new(), |it| self.changes_after(it, in_force.text()));
-        let edits = Vec::from_iter(since.iter().filter_map(|it| self.edits.of(it)));
-        let only = edits.first().filter(|_| since.len() == 1);
+        let edits = Vec::from_iter(back_to.into_iter().flat_map(|it| self.edits.after(it)));
+        let is_last = back_to.is_some_and(|it| self.changes_after(it, in_force.text()) == 1);
+        let only = edits.first().filter(|_| is_last && edits.len() == 1);
         let mut plan = Plan::default();
         for order in BTreeSet::from_iter(present.keys().chain(wanted.keys())) {
             let (name, has, wants) = (order.to_string(), present.get(order), wanted.get(order));

@@ -7,8 +7,8 @@
 **The cause.** A file replaced only the version on which it had been tried, and each route and each expiry was a version.
 
 **The fix.** After its preview a file takes the leader's turn, and its orders are planned again. It is refused only if a setting has changed meanwhile, or if it would undo an order that has.
-An expiry is [no version](../../one-model-of-orders.md#expiries).
+An expiry is [no version](../../one-model-of-orders.md#expiries), and a full history drops the versions of timed routes first, beyond the newest five.
 
 **The tests.** `bug_3117_…` in `api/tests/loss_guard.rs`, `orders::search` in `control`, and the case `timed_routes_starve_config_apply`.
 
-**What stays.** `route add` is a change, so one between `diff` and `apply` still has the file refused without `--force`, and twenty of them still fill the history.
+**What stays.** `route add` is a change, so one between `diff` and `apply` still has the file refused without `--force`.

@@ -68,6 +68,22 @@ fn with(config: &Config, orders: &Orders) -> Config {
 }
 
 impl World {
+    fn new(seed: u64) -> World {
+        let first = node::settings(&Config::parse(&crate::file(3)).unwrap());
+        World {
+            random: StdRng::seed_from_u64(seed),
+            running: Running::new(1, first.into(), Instant::now()).unwrap(),
+            now: Duration::from_secs(START_S),
+            told: vec![Told {
+                number: 1,
+                ..Told::default()
+            }],
+            files: Default::default(),
+            cost: 0,
+            restored_at: None,
+        }
+    }
+
     fn last(&self) -> &Told {
         self.told.last().unwrap()
     }
@@ -133,7 +149,12 @@ impl World {
 
     fn command(&mut self, by: &'static str) {
         let order = any_order(&mut self.random);
-        let (content, mut told) = (self.any_content(&order), self.last().clone());
+        let content = self.any_content(&order);
+        self.give(by, order, content);
+    }
+
+    fn give(&mut self, by: &'static str, order: Order, content: Option<Content>) {
+        let mut told = self.last().clone();
         set(&mut told.orders, &order, content.as_ref());
         let new = with(&self.running.config, &told.orders);
         let authorship = Authorship::new(Some(by.into()), Origin::Command);
@@ -222,6 +243,14 @@ impl World {
 
     fn roll_back(&mut self, steps: usize, by: Option<&'static str>, terms: Terms) {
         let target = self.told[self.told.len() - 1 - steps].clone();
+        if self.running.earlier(Some(target.number)).is_err() {
+            let is_timed = |it: &Order| matches!(it, Order::Route(_));
+            return assert!(
+                target.named.iter().any(is_timed),
+                "version {} is lost",
+                target.number
+            );
+        }
         let asked = (steps > 1 || self.running.history.has_timed_out).then_some(target.number);
         let (version, text) = self.running.earlier(asked).unwrap();
         let earlier = self.read(text);
@@ -371,19 +400,7 @@ impl World {
 fn every_author_keeps_what_they_were_told() {
     let seeds = std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap());
     for seed in 0..seeds {
-        let first = node::settings(&Config::parse(&crate::file(3)).unwrap());
-        let mut world = World {
-            random: StdRng::seed_from_u64(seed),
-            running: Running::new(1, first.into(), Instant::now()).unwrap(),
-            now: Duration::from_secs(START_S),
-            told: vec![Told {
-                number: 1,
-                ..Told::default()
-            }],
-            files: Default::default(),
-            cost: 0,
-            restored_at: None,
-        };
+        let mut world = World::new(seed);
         for step in 0..60 {
             world.step();
             let (running, told) = (&world.running, world.last());
@@ -396,6 +413,31 @@ fn every_author_keeps_what_they_were_told() {
             assert_eq!(held, told.held, "seed {seed}, step {step}");
         }
     }
+}
+
+#[test]
+fn bug_3117_timed_routes_push_no_change_out_of_the_history_and_outlast_its_rollback() {
+    let mut world = World::new(0);
+    let add = |world: &mut World, n: usize, year: u32| {
+        let order = Order::Route(config::route_key(&format!("203.0.113.{n}")).unwrap());
+        let keys = json!({"next_hop": "192.0.2.254", "expires": format!("{year}-01-01T00:00:00Z")});
+        world.give(
+            "bob",
+            order,
+            Some(Content::Route(from_value(keys).unwrap())),
+        );
+    };
+    add(&mut world, 0, 2030);
+    assert!(world.apply(0, "alice", USUAL) && world.apply(0, "alice", USUAL));
+    (0..40).for_each(|n| add(&mut world, n, 2031));
+    assert_eq!(
+        world.running.history.revisions(world.running.version).len(),
+        21
+    );
+    let has_timed_out = false;
+    world.roll_back(41, Some("alice"), Terms::Rollback { has_timed_out });
+    assert!(world.running.config.text().contains("default_cost = 1\n"));
+    assert_eq!(world.running.config.orders(), world.last().orders);
 }
 
 #[test]

@@ -46,6 +46,7 @@ use super::{Api, Failure, Reply, View, audit, lock, now};
 use crate::clock::history_entry;
 use crate::handle::STATUS_POLL;
 
+const KEPT_KEYS: &str = ", but for keys that sessions use";
 /// Enough for one lost SYN.
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A text that is shorter seldom needs more room than the trial of the disks has taken.
@@ -243,7 +244,7 @@ impl Api {
         let config = (self.keep_keys_in_use(&unconfirmed.config, earlier)).await?;
         let mut comment = format!("not confirmed in time, so rolled back to version {version}");
         if config.text() != text {
-            comment += ", but for keys that sessions use";
+            comment += KEPT_KEYS;
         }
         let terms = Terms::Rollback {
             has_timed_out: true,
@@ -384,7 +385,8 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
                 }
                 false => (api.read_if_it_fits(&old.config, text, Config::shared_within)).await?,
             };
-            (config, format!("rolled back to version {version}"))
+            let but = if config.text() == text { "" } else { KEPT_KEYS };
+            (config, format!("rolled back to version {version}{but}"))
         }
     };
     let mut kept_addresses = Vec::new();
