@@ -242,11 +242,19 @@ impl Edits {
         self.of(revision).is_some_and(|it| it.has(IS_TIMED, ""))
     }
 
-    /// Whether `peer add` has named this entry since any file was applied, so that none removes it unseen.
+    /// Whether `peer add` has named this entry since it came, so that no file removes it without having seen that.
     pub(crate) fn guard_peer(&self, range: IpNet) -> bool {
-        let name = name_of_peer(range);
-        let mut since = (self.0.iter()).take_while(|it| !matches!(it.origin, Origin::File(_)));
-        since.any(|it| it.has(IS_NAMED, &name) || it.marks.is_none())
+        let arrival = Change {
+            key: format!("peer[{}].address", peer_name(range)),
+            before: None,
+            after: Some(String::new()),
+        };
+        let (named, came) = (mark(IS_NAMED, &name_of_peer(range)), arrival.marks()[0]);
+        let verdict = |edit: &Edit| match &edit.marks {
+            Some(marks) if !marks.contains(&named) => marks.contains(&came).then_some(false),
+            _ => Some(true),
+        };
+        self.0.iter().find_map(verdict) == Some(true)
     }
 
     fn unknown_to<'a>(

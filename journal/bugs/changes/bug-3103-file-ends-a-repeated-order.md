@@ -10,4 +10,6 @@
 
 **The tests.** `orders::search` in `control`, `bug_3103_…` in `api/tests/authors.rs`, and the case `file_ends_a_repeated_order`.
 
+**A wrong guess.** At first `peer add` made a version again after every file. The case `peers_come_and_go` showed that a repeat must stay no change. So a file that has seen an added peer may still remove it.
+
 **The cost.** Such a command makes one version, whose text is unchanged.

@@ -151,6 +151,14 @@ async fn bug_3103_a_file_does_not_remove_its_peer_unseen_once_a_program_has_adde
     }
     let refusal = error(diff_and_apply(&mut bench, "master", &with_peers(&[1])).await);
     assert!(refusal.contains("peer add 10.1.0.2"), "{refusal}");
+    // Once is enough, also if a file has come between.
+    _ = (diff_and_apply(&mut bench, "master", &with_peers(&[2])).await).unwrap();
+    let add = change(
+        bench.api(0),
+        "put /v1/peers/10.1.0.2",
+        json!({"group": "g"}),
+    );
+    assert!(!bench.serve(add).await.unwrap().applied);
 }
 
 /// Bug 1825.
