@@ -236,6 +236,10 @@ struct Node {
     dialect: Dialect,
     groups: Vec<Arc<UpdateGroups>>,
     peers: Vec<AdjRibOut>,
+    step_bytes: usize,
+    /// What the peers were sent, and the work that the exporter has counted.
+    sent_bytes: usize,
+    spent_bytes: usize,
     /// Each with what was being sent.
     turns: Vec<(Duration, &'static str)>,
 }
@@ -269,6 +273,9 @@ impl Node {
         Node {
             groups: (0..shape.groups).map(groups).collect(),
             peers: vec![AdjRibOut::default(); shape.groups],
+            step_bytes: usize::MAX,
+            sent_bytes: 0,
+            spent_bytes: 0,
             turns: Vec::new(),
             shape,
             config,
@@ -316,6 +323,7 @@ impl Node {
         let (mut due, mut pulls) = (Vec::from_iter(0..self.peers.len()), 0);
         let pace = Pace {
             room_bytes: 512 << 10,
+            step_bytes: self.step_bytes,
             oldest: LogIndex(0),
             ..Pace::AT_ONCE
         };
@@ -335,11 +343,13 @@ impl Node {
                 let pulled = self
                     .exporter
                     .pull(&self.table, &rules, peer, held, pace, &mut out);
+                self.sent_bytes += out.iter().map(|it| it.bytes().len()).sum::<usize>();
                 served.extend(matches!(pulled, Pulled::Moved | Pulled::MovedInPart).then_some(n));
                 assert!(!matches!(pulled, Pulled::Unknown | Pulled::Unencodable));
                 matches!(pulled, Pulled::Spent | Pulled::Later)
             });
             pulls += served.len();
+            self.spent_bytes += self.exporter.spent_bytes();
             due.append(&mut served);
             self.exporter.work(&self.table);
             if self.turns.len().is_multiple_of(TURNS_PER_TRIM) {
@@ -450,4 +460,24 @@ fn bug_2742_thousands_of_terms_are_in_no_index() {
         routes: 3000,
         ..PLAIN
     });
+}
+
+/// This goes by counted work, which has the rows that a step lists in vain. The clock stands still.
+#[test]
+fn bug_3006_a_step_in_a_crowded_bucket_costs_what_it_sends() {
+    let shape = Shape {
+        routes: 30_000,
+        origins: 1,
+        communities: 150,
+        ..PLAIN
+    };
+    let mut node = Node::new(shape, &mut StdRng::seed_from_u64(1));
+    node.step_bytes = 64 << 10;
+    node.announce(0);
+    assert!(node.serve("a first table", Duration::MAX).1);
+    let (sent, spent) = (node.sent_bytes, node.spent_bytes);
+    assert!(
+        sent > 600 * shape.routes && spent < 2 * sent,
+        "{spent} for {sent}"
+    );
 }
