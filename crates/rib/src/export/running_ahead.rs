@@ -186,6 +186,11 @@ impl Pull<'_> {
         most_bytes: usize,
     ) -> Sent {
         let (past, mut sent) = (self.past(lane, view), Sent::default());
+        // Under other rules it walks every page that has one of them, and no other peer's small change may wait for that.
+        let work = match past.scope {
+            Scope::Changed => Work::Urgent,
+            _ => Work::Bulk,
+        };
         'positions: while let rest @ &[first, ..] = &positions[sent.count..] {
             let all = Span::new(first, rest[rest.len() - 1] + 1);
             let extent =
@@ -196,7 +201,7 @@ impl Pull<'_> {
             if !is_sent && self.tally.sent_bytes >= most_bytes {
                 break;
             }
-            if !is_sent && !self.steps.may_spend(Work::Urgent) {
+            if !is_sent && !self.steps.may_spend(work) {
                 self.tally.is_cut_short = true;
                 break;
             }
@@ -206,7 +211,7 @@ impl Pull<'_> {
                 let mut step = step.of_only(rest);
                 step.most_bytes = self.room_ahead();
                 let cached = self.steps.cached(&step);
-                match cached.or_else(|| self.steps.encode(&step, Work::Urgent)) {
+                match cached.or_else(|| self.steps.encode(&step, work)) {
                     Some(Verdict::Cut(at)) => span.end = at,
                     Some(verdict) if self.send(&verdict, None) => is_sent = true,
                     Some(_) => break,

@@ -5,6 +5,7 @@ use bgp::Family;
 use super::{bench::*, wire::Event};
 use crate::{
     Pace,
+    export::steps::Work,
     limits::{MOST_AHEAD, SHORT_STEP_BYTES},
 };
 
@@ -195,4 +196,28 @@ fn no_pull_gives_a_peer_more_than_its_share_when_all_routes_that_are_ahead_chang
         assert!(most_bytes <= SHARE_BYTES, "{most_bytes} bytes");
         assert!(is_right(&peer));
     }
+}
+
+/// Bug 2840.
+#[test]
+fn routes_that_are_ahead_take_new_rules_without_the_work_for_small_changes() {
+    let (mut bench, [mut peer]) = a_table_behind();
+    let scattered = |turn: u32| table(0..ROUTES, 2).skip(turn as usize * 4).step_by(1000);
+    for turn in 0..8 {
+        bench.decide(scattered(turn));
+        bench.pull(&mut peer, ONE_STEP);
+        bench.tidy(&[&peer]);
+    }
+    let held = peer.adj_rib_out.of(Family::Ipv4).unwrap();
+    assert!(held.ranges.positions_ahead().len() > 16);
+    bench.configure(config("{ match.med = 2, then.med = 3 }", &[""]));
+    bench.confirm();
+    let is_right = |_| {
+        bench.pull(&mut peer, ONE_STEP);
+        assert_eq!(bench.exporter.steps.spent_bytes[Work::Urgent as usize], 0);
+        (0..8)
+            .flat_map(scattered)
+            .all(|(name, _)| peer.med(name) == Some(3))
+    };
+    assert!((0..40).any(is_right));
 }
