@@ -1,6 +1,6 @@
 # Bug 2500: with 50 update groups on an encoder, a turn of export can get a starved node taken out
 
-**Open.** Three nodes with two encoders each send first tables of 30,000 prefixes to 300 clients, each with a policy of its own.
+**Mended.** Three nodes with two encoders each send first tables of 30,000 prefixes to 300 clients, each with a policy of its own.
 On two to four cores of a busy machine a healthy node is often taken out. All runs that ended within their limit passed the lab's checks.
 
 It is older than [the factored encoder](../../factored-encoder.md). These are the processor times of the exporting thread's longest turn, in the cold start, without LTO. The machine's load changed them twofold.
@@ -17,7 +17,7 @@ It is older than [the factored encoder](../../factored-encoder.md). These are th
 A traced turn of 230 ms counted about 14 MiB, so 16 ms for each, where `MOST_WEIGHT` reckons with 20 ms for a whole step. One step for 48 groups counted 2 MiB.
 On a sixth of a core such a turn lasted 3 s. In the one log that we read, the leader then blamed the node's links.
 
-**Not fixed.** A lower `MOST_WEIGHT` helps little, perhaps because a pass and the last pages before an End-of-RIB raise the weight again. A bound must cover those, and be tried at full size.
+**The fix.** A lower `MOST_WEIGHT` helped little. [Turns now end by processor time](../../turns-by-time.md), whatever the weight, and `crates/rib/tests/long_turns.rs` searches for one that does not.
 Whether this took the node out in the carrier's burst is not known: our bursts had no turn over 90 ms.
 
 **The case.** `many_groups_make_a_long_turn.py`, which failed once with each program, and passed with one policy for all. It may pass on an idle machine.
