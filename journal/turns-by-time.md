@@ -40,9 +40,11 @@ The search of every message now also runs with a clock that gains up to 2 ms at 
 - With no cache at all, a cut that was found in one turn is lost before the next. A real node always has megabytes of it, so that search has some too.
 
 `crates/rib/tests/long_turns.rs` draws groups, terms, sets, communities, paths, origins and families, and runs them at the real sizes against the real clock. It showed groups that each threw away 2 ms on a shared step that could not fit, so any such failure now lowers the limit.
+Its first 120 shapes pass, and their longest turn took 68 ms. Before the fix the first twelve passed too, and 11 of the next 48 failed, so the test runs 24.
 
 ## What is left
 
 - The goal of 10 ms is not reached. A busy turn takes about 40 ms, as groups share a step only within one turn.
 - One route is never divided, nor are the moves of one batch.
+- Outside export, only applying the log and the sweeps of a turn ask the deadline. The other stages go by counts.
 - While moves come faster than a node can withdraw them, a second family's backlog waits.

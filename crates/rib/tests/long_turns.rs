@@ -411,7 +411,7 @@ fn run_to_its_end(shape: Shape) {
 fn no_shape_makes_a_long_turn() {
     let knob = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
     let first = knob("SEED", 0);
-    for seed in first..first + knob("RUNS", 12) {
+    for seed in first..first + knob("RUNS", 24) {
         print!("seed {seed}: ");
         let mut rng = StdRng::seed_from_u64(seed);
         run(Shape::draw(&mut rng), &mut rng, Duration::from_millis(400));

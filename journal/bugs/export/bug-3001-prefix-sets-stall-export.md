@@ -8,7 +8,7 @@
 
 **The cause.** A shared step looks each route up in the sets of up to 64 groups, several times, and counted 4 bytes for each. A step that was too long was halved and tried again, and so was each following one.
 
-**The fix.** [Turns end by processor time](../../turns-by-time.md), and a step that was too long limits the rows of the next. Routes with one path are no longer classified before they are sorted, as nothing came of that. The change takes about 8 s again.
+**The fix.** [Turns end by processor time](../../turns-by-time.md), and a step that was too long limits the rows of the next. Routes with one path are no longer classified before they are sorted, as nothing came of that. The change took 8.5 s, and 9.5 to 13.6 s in three runs beside a compiler.
 
 **A wrong guess.** We expected to have to keep such groups from sharing. That was not needed.
 
