@@ -18,15 +18,15 @@ const OSPF: [u8; 2] = [3, 6];
 /// Types of TLV.
 pub(super) const LOCAL_NODE: u16 = 256;
 pub(super) const REMOTE_NODE: u16 = 257;
-const MULTI_TOPOLOGY: u16 = 263;
-const OSPF_ROUTE_TYPE: u16 = 264;
+pub(super) const MULTI_TOPOLOGY: u16 = 263;
+pub(super) const OSPF_ROUTE_TYPE: u16 = 264;
 pub(super) const IP_REACHABILITY: u16 = 265;
 pub(super) const IGP_ROUTER_ID: u16 = 515;
 pub(super) const NODE_FLAGS: u16 = 1024;
 pub(super) const IPV4_ROUTER_ID: u16 = 1028;
 const IPV6_ROUTER_ID: u16 = 1029;
 pub(super) const IGP_METRIC: u16 = 1095;
-const IGP_FLAGS: u16 = 1152;
+pub(super) const IGP_FLAGS: u16 = 1152;
 pub(super) const PREFIX_METRIC: u16 = 1155;
 pub(super) const PREFIX_FLAGS: u16 = 1170;
 
@@ -69,7 +69,8 @@ pub(super) enum Link {
     InOtherTopology(u32),
     /// Its attribute may have been discarded on the way (section 8.2.2).
     WithoutMetric,
-    Unusable,
+    UnusableInDefaultTopology,
+    UnusableInOtherTopology,
 }
 
 impl Link {
@@ -77,7 +78,7 @@ impl Link {
         match self {
             Link::InDefaultTopology(metric) | Link::InOtherTopology(metric) => Some(metric),
             Link::WithoutMetric => Some(MAX_LINK_METRIC - 1),
-            Link::Unusable => None,
+            Link::UnusableInDefaultTopology | Link::UnusableInOtherTopology => None,
         }
     }
 }
@@ -90,13 +91,24 @@ pub(super) enum Origin {
     External,
 }
 
+/// Routers take the route of the first kind that they reach, whatever its cost (RFC 2328 section 11).
+/// IS-IS ranks only routes that were leaked down lower, and not external ones (RFC 7775 section 3.3).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PathType {
+    IntraArea,
+    InterArea,
+    External1,
+    /// With its metric, which counts before the distance to its advertiser.
+    External2(u32),
+}
+
 pub(super) enum Statement {
     Node {
         is_overloaded: bool,
         router_ids: Box<[IpAddr]>,
     },
     Link(Node, Link),
-    Prefix(Prefix, Origin, u32),
+    Prefix(Prefix, Origin, PathType, u32),
 }
 
 pub(super) struct Record {
@@ -166,7 +178,7 @@ impl Record {
     pub(super) fn forbids_transit(&self) -> bool {
         match self.says {
             Statement::Node { is_overloaded, .. } => is_overloaded,
-            Statement::Link(_, link) => link == Link::Unusable,
+            Statement::Link(_, link) => link.metric().is_none(),
             Statement::Prefix(..) => false,
         }
     }
@@ -180,7 +192,8 @@ fn link(from: &Node, descriptors: &[u8], attribute: &[u8]) -> Link {
     let topology = number(descriptors, MULTI_TOPOLOGY).unwrap_or(0) & TOPOLOGY_BITS;
     match metric.or((!from.is_router()).then_some(0)) {
         None => Link::WithoutMetric,
-        Some(MAX_LINK_METRIC) => Link::Unusable,
+        Some(MAX_LINK_METRIC) if topology == 0 => Link::UnusableInDefaultTopology,
+        Some(MAX_LINK_METRIC) => Link::UnusableInOtherTopology,
         Some(metric) if topology == 0 => Link::InDefaultTopology(metric),
         Some(metric) => Link::InOtherTopology(metric),
     }
@@ -196,7 +209,8 @@ fn prefix(
     let written = &mut Reader::new(tlv(descriptors, IP_REACHABILITY)?);
     let prefix = Prefix::read(family, written).filter(|it| it.len() > 0)?;
     let is = |kind, flag| !is_ospf && has_flag(attribute, kind, flag);
-    let origin = match number(descriptors, OSPF_ROUTE_TYPE) {
+    let route_type = number(descriptors, OSPF_ROUTE_TYPE);
+    let origin = match route_type {
         Some(2) => Origin::OtherArea,
         Some(3..) => Origin::External,
         _ if is(PREFIX_FLAGS, EXTERNAL) => Origin::External,
@@ -211,5 +225,13 @@ fn prefix(
     // Without a metric, a router's own prefix is as far as that router. Any other may be anywhere.
     let unknown = if origin == Origin::Own { 0 } else { highest };
     let metric = number(attribute, PREFIX_METRIC).unwrap_or(unknown);
-    (metric <= highest).then_some(Statement::Prefix(prefix, origin, metric))
+    // RFC 9552 section 5.2.3.1: the last two are those of an NSSA.
+    let path_type = match route_type {
+        Some(2) => PathType::InterArea,
+        Some(3 | 5) => PathType::External1,
+        Some(4 | 6) => PathType::External2(metric),
+        _ if is(IGP_FLAGS, LEAKED_DOWN) => PathType::InterArea,
+        _ => PathType::IntraArea,
+    };
+    (metric <= highest).then_some(Statement::Prefix(prefix, origin, path_type, metric))
 }

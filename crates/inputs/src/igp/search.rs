@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rib::{RoasAndCosts, SessionId};
 
-use super::link_state::{Link, Node, Origin, Record, Statement};
+use super::link_state::{Link, Node, Origin, PathType, Record, Statement};
 use super::snapshot::Route;
 use super::*;
 
@@ -54,7 +54,9 @@ impl Nlri {
                 is_overloaded: false,
                 router_ids: [].into(),
             },
-            Nlri::Loopback(router) => Statement::Prefix(loopback(router).into(), Origin::Own, 0),
+            Nlri::Loopback(router) => {
+                Statement::Prefix(loopback(router).into(), Origin::Own, PathType::IntraArea, 0)
+            }
             Nlri::Link(_, to) => Statement::Link(node(to), Link::InDefaultTopology(metric)),
         };
         let router = self.key()[1];
@@ -223,6 +225,14 @@ impl World {
                 snapshot.set(&nlri.key(), Some(route));
             }
         }
+        // Bug 3324: a peer that has died in graceful restart had exported only its eBGP peerings.
+        let peering = Route {
+            source: producer_address(9),
+            originator: producer_address(9),
+            is_stale: false,
+            record: None,
+        };
+        snapshot.set(&[], Some(peering));
         snapshot.finish()
     }
 

@@ -88,8 +88,9 @@ impl Snapshot {
         self.is_flushing = true;
     }
 
-    /// Ends the read.
+    /// Ends the read. A peer whose routes say nothing of an IGP is no source, and can freeze no costs.
     pub fn finish(mut self) -> Snapshot {
+        self.routes.retain(|_, route| route.record.is_some());
         self.stale_routes = self
             .routes
             .extract_if(.., |_, route| route.is_stale)
@@ -140,7 +141,7 @@ impl Unread {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::igp::link_state::{Link, Node, Origin, Statement};
+    use crate::igp::link_state::{Link, Node, Origin, PathType, Statement};
 
     fn node(number: u8) -> Node {
         Node {
@@ -174,7 +175,10 @@ mod tests {
         let root = IpAddr::from([10, 0, 0, 1]);
         snapshot.set(
             &[],
-            route(1, Statement::Prefix(root.into(), Origin::Own, 0)),
+            route(
+                1,
+                Statement::Prefix(root.into(), Origin::Own, PathType::IntraArea, 0),
+            ),
         );
         let roots = vec![(config::LocationId::OWN, vec![root])];
         snapshot

@@ -15,7 +15,7 @@ use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
 use rib::roas_and_costs::{CostSummary, CostTable, NO_ROUTE, Roots, columns_of};
 
-use super::link_state::{Link, Node, Origin, Record, Statement};
+use super::link_state::{Link, Node, Origin, PathType, Record, Statement};
 
 pub(super) const TOO_LARGE: &str = "the IGP is too large for `memory.budget_mib`";
 
@@ -25,6 +25,8 @@ pub(super) struct Topology {
     indexes: BTreeMap<Node, NodeIndex>,
     /// By the node that reports it, and its other end.
     links: BTreeMap<(NodeIndex, NodeIndex), Link>,
+    /// The same for those that the default topology must not use, and no other topology's metric may revive.
+    drained: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Those that have a Node NLRI.
     described: BTreeSet<NodeIndex>,
     overloaded: BTreeSet<NodeIndex>,
@@ -35,6 +37,7 @@ pub(super) struct Topology {
 struct Advertiser {
     router: NodeIndex,
     origin: Origin,
+    path_type: PathType,
     metric: u32,
 }
 
@@ -61,11 +64,13 @@ impl Topology {
                 let ends = (router, self.index(remote));
                 let known = self.links.entry(ends).or_insert(*link);
                 *known = Link::min(*known, *link);
+                (self.drained).extend((*link == Link::UnusableInDefaultTopology).then_some(ends));
             }
-            &Statement::Prefix(prefix, origin, metric) => {
+            &Statement::Prefix(prefix, origin, path_type, metric) => {
                 let advertiser = Advertiser {
                     router,
                     origin,
+                    path_type,
                     metric,
                 };
                 self.prefixes.entry(prefix).or_default().push(advertiser);
@@ -102,9 +107,11 @@ impl Topology {
             }
             for (row, advertisers) in rows.iter_mut().zip(self.prefixes.values()) {
                 guard::progress();
-                let by =
-                    |it: &Advertiser| Some(distances[it.router.index()]? + u64::from(it.metric));
-                let cost = advertisers.iter().filter_map(by).min();
+                let by = |it: &Advertiser| {
+                    let distance = distances[it.router.index()]?;
+                    Some((it.path_type, distance + u64::from(it.metric)))
+                };
+                let cost = advertisers.iter().filter_map(by).min().map(|best| best.1);
                 row.reserve_exact(roots.len() - number);
                 row.push(cost.map_or(NO_ROUTE, |it| it.min((NO_ROUTE - 1).into()) as u32));
             }
@@ -135,12 +142,19 @@ impl Topology {
     fn graph(&self) -> DiGraph<(), u32> {
         let mut graph = DiGraph::new();
         self.nodes.iter().for_each(|_| _ = graph.add_node(()));
-        graph.extend_with_edges(self.links.iter().filter_map(|(&(from, to), link)| {
+        graph.extend_with_edges(self.links.keys().filter_map(|&(from, to)| {
             guard::progress();
-            self.links.get(&(to, from))?.metric()?;
-            Some((from, to, link.metric()?))
+            self.metric((to, from))?;
+            Some((from, to, self.metric((from, to))?))
         }));
         graph
+    }
+
+    fn metric(&self, ends: (NodeIndex, NodeIndex)) -> Option<u32> {
+        match self.links.get(&ends)? {
+            Link::InOtherTopology(_) if self.drained.contains(&ends) => None,
+            link => link.metric(),
+        }
     }
 
     fn distances(&self, graph: &DiGraph<(), u32>, root: NodeIndex) -> Vec<Option<u64>> {

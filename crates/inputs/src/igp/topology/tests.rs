@@ -233,3 +233,58 @@ fn bug_1254_a_location_in_another_instance_counts_from_its_own_router() {
     );
     assert_eq!(table.rows.len(), 4);
 }
+
+#[test]
+fn bug_3320_another_topology_does_not_revive_a_drained_link() {
+    let (usable, drained) = ([0, 0, 7], [0xff; 3]);
+    let cost = |links: &[(u8, [u8; 3])]| {
+        let mut topology = chains(&[&[1, 3, 2]], &[(2, 1)]);
+        for (number, metric) in links {
+            let ends = [
+                tlv(REMOTE_NODE, &name(2)),
+                tlv(MULTI_TOPOLOGY, &[0, *number]),
+            ];
+            add(
+                &mut topology,
+                (LINK, 1),
+                &ends.concat(),
+                &tlv(IGP_METRIC, metric),
+            );
+        }
+        tree(&topology, &[1]).unwrap().2[1]
+    };
+    assert_eq!(cost(&[(0, drained), (2, usable)]), 21);
+    assert_eq!(cost(&[(2, usable), (0, drained)]), 21);
+    assert_eq!(cost(&[(0, drained), (0, usable)]), 8, "a parallel link");
+    assert_eq!(cost(&[(2, drained), (0, usable)]), 8);
+    assert_eq!(cost(&[(2, drained), (3, usable)]), 8);
+}
+
+#[test]
+fn bug_3321_the_type_of_a_route_counts_before_its_cost() {
+    let cost = |routes: &[(u8, u8, u8)]| {
+        let mut topology = chains(&[&[1, 2, 3], &[4]], &[]);
+        for &(router, route_type, metric) in routes {
+            let prefix = tlv(IP_REACHABILITY, &[32, 10, 0, 0, 9]);
+            let rest = [tlv(OSPF_ROUTE_TYPE, &[route_type]), prefix].concat();
+            add(
+                &mut topology,
+                (IPV4_PREFIX, router),
+                &rest,
+                &tlv(PREFIX_METRIC, &[metric]),
+            );
+        }
+        tree(&topology, &[1]).unwrap().2[3]
+    };
+    for (better, worse) in [(1, 2), (1, 4), (2, 3), (3, 4), (5, 6)] {
+        assert_eq!(cost(&[(3, better, 50), (2, worse, 1)]), 70);
+        assert_eq!(cost(&[(4, better, 50), (2, worse, 1)]), 11, "not reached");
+    }
+    assert_eq!(cost(&[(3, 4, 1), (2, 4, 2)]), 21);
+    assert_eq!(cost(&[(3, 3, 1), (2, 3, 2)]), 12);
+    for (flags, expected) in [(IGP_FLAGS, 21), (PREFIX_FLAGS, 11)] {
+        let mut topology = chains(&[&[1, 2, 3]], &[]);
+        loopback(&mut topology, 2, 3, 1, &tlv(flags, &[0x80]));
+        assert_eq!(tree(&topology, &[1]).unwrap().2[2], expected, "IS-IS");
+    }
+}
