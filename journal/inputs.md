@@ -28,11 +28,9 @@ One node's broken adjacency must change no best path, and nodes in different sit
 | The writer's own metric | Changes with every takeover. |
 | The lowest, or the median | Changes when the node that has it fails. |
 | Keep the cost while it lies between the median's neighbours | Needs no memory, but with two nodes in each of three sites it ignores real rises for ever. |
-| **The lowest, but a rise needs two nodes** | Chosen, as a broken adjacency only raises metrics. A new writer lacks the nodes' earlier metrics, so it adopts a rise once it sees the prefix on every node. |
+| **The lowest, but a rise needs two nodes** | Chosen, as a broken adjacency only raises metrics. The nodes' earlier metrics were at first in the writer's memory, and are now [in the log](kernel-costs.md). |
 
 A prefix is reached if half of the nodes with routes reach it, so neither one broken table nor one stale table counts.
-
-If every table has too many prefixes, only the log says so.
 
 ### What failed
 

@@ -71,16 +71,27 @@ pub(crate) fn attributes(mut rest: &[u8]) -> impl Iterator<Item = (u16, &[u8])> 
 }
 
 /// Makes one request of the kernel, and returns the bodies of its answers.
-pub(crate) fn ask(
+pub(crate) fn ask(socket: &Socket, kind: u16, flags: i32, body: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+    let mut answers = Vec::new();
+    ask_each(socket, kind, flags, body, |answer| {
+        answers.push(answer.to_vec());
+        Ok(())
+    })?;
+    Ok(answers)
+}
+
+/// The same, for answers of any number. After an error of `take`, the socket is of no further use.
+pub(crate) fn ask_each(
     mut socket: &Socket,
     kind: u16,
     flags: i32,
     body: &[u8],
-) -> io::Result<Vec<Vec<u8>>> {
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
     let len = ((HEADER + body.len()) as u32).to_ne_bytes();
     let words = [kind, (flags | libc::NLM_F_REQUEST) as u16].map(u16::to_ne_bytes);
     socket.send(&[&len, words.as_flattened(), &[0; 8], body].concat())?;
-    let (mut answers, mut buffer) = (Vec::new(), vec![0; 32 << 10]);
+    let mut buffer = vec![0; 32 << 10];
     loop {
         let received = socket.read(&mut buffer)?;
         let mut rest = &buffer[..received];
@@ -89,11 +100,11 @@ pub(crate) fn ask(
             let body = rest.get(HEADER..len).ok_or(io::ErrorKind::InvalidData)?;
             if let libc::NLMSG_DONE | libc::NLMSG_ERROR = u16::from_ne_bytes([e, f]).into() {
                 return match body.first_chunk().map_or(0, |&it| i32::from_ne_bytes(it)) {
-                    0 => Ok(answers),
+                    0 => Ok(()),
                     error => Err(io::Error::from_raw_os_error(-error)),
                 };
             }
-            answers.push(body.to_vec());
+            take(body)?;
             rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
         }
     }

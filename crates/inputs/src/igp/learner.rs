@@ -3,12 +3,13 @@
 //! A part of them would say that most next hops have gone. So the last costs stay while a producer's
 //! table is on its way in or out, and for a while if many routers vanish at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use bgp::Prefix;
 use rib::RoasAndCosts;
-use rib::roas_and_costs::{CostSummary, CostTable, Extent, Roots, roots_of};
+use rib::roas_and_costs::{CostSummary, CostTable, Extent, PrefixMetrics, Roots, roots_of};
 use tracing::{info, warn};
 
 use super::losses::{Provenance, is_torn, undescribed};
@@ -50,6 +51,8 @@ pub struct Update {
     table: Option<CostTable>,
     /// Those from the roots before a change of the configuration.
     former: Option<CostTable>,
+    /// What the table was found from, if that was the nodes' kernels.
+    metrics: BTreeMap<Prefix, PrefixMetrics>,
 }
 
 impl Update {
@@ -58,7 +61,12 @@ impl Update {
             summary,
             table,
             former: None,
+            metrics: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn with_metrics(self, metrics: BTreeMap<Prefix, PrefixMetrics>) -> Update {
+        Update { metrics, ..self }
     }
 
     /// Edits what the log has.
@@ -71,6 +79,7 @@ impl Update {
                 table.join(other);
             }
             log.set_costs(table);
+            log.set_node_metrics(&self.metrics);
         }
     }
 }
@@ -257,9 +266,8 @@ impl Learner {
             false => table,
         });
         Action::Commit(Box::new(Update {
-            summary: self.summary.clone(),
             former: table.as_ref().and_then(|_| self.former_costs()),
-            table,
+            ..Update::of(self.summary.clone(), table)
         }))
     }
 
@@ -432,9 +440,10 @@ impl Learner {
             (sources.iter()).find(|&&it| cluster.producers.iter().all(|one| one.address != it));
         let topology = match ended {
             _ if cluster.producers.is_empty() => Err("no peer sends BGP-LS routes".to_owned()),
-            _ if sources.is_empty() => {
-                Err("no BGP-LS route has passed import, or all are long-lived stale".to_owned())
-            }
+            _ if sources.is_empty() => Err(
+                "no BGP-LS route has passed import, or all are long-lived stale or of no IGP"
+                    .to_owned(),
+            ),
             Some(source) => Err(format!("the BGP-LS session with {source} has ended")),
             None => guarded(|| snapshot.topology()),
         };

@@ -20,7 +20,7 @@ use config::Config;
 use rib::PolicyVersion;
 use rib::roas_and_costs::Producer;
 
-pub use self::kernel::{KernelLearner, KernelRoutes};
+pub use self::kernel::{BETWEEN_READS, KernelAnswers, KernelLearner, KernelMetric, KernelRoutes};
 pub use self::learner::{Action, Learner, Update, fill_gaps};
 pub use self::snapshot::{Snapshot, Unread};
 pub use self::watch::{LONGEST_DELAY, POLL};

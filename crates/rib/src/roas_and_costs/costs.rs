@@ -358,7 +358,7 @@ impl RoasAndCosts {
 
     /// Forgets all that has been learned of the IGP.
     pub fn clear_costs(&mut self) {
-        self.pages_mut()[COST_SUMMARY..COST_PAGES.end].fill(None);
+        self.pages_mut()[COST_SUMMARY..].fill(None);
     }
 
     /// False if every next hop has the same route and costs under both.

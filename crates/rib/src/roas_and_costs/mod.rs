@@ -6,6 +6,7 @@
 
 mod costs;
 mod ledger;
+mod metrics;
 mod roas;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub use self::{
     costs::{
         Column, CostSummary, CostTable, Extent, NO_ROUTE, Producer, Roots, columns_of, roots_of,
     },
+    metrics::{NodeMetric, PrefixMetrics},
     roas::{CacheState, Roa, RoaChanges, RoaError, RoaState, RoaSummary, RoaTable},
 };
 
@@ -29,7 +31,8 @@ const ROA_SUMMARY: usize = ROA_PAGES.end;
 const COST_SUMMARY: usize = ROA_SUMMARY + 1;
 const COST_LAYOUT: usize = COST_SUMMARY + 1;
 const COST_PAGES: std::ops::Range<usize> = COST_LAYOUT + 1..COST_LAYOUT + 1 + 256;
-const PAGES: usize = COST_PAGES.end;
+const METRIC_PAGES: std::ops::Range<usize> = COST_PAGES.end..COST_PAGES.end + 256;
+const PAGES: usize = METRIC_PAGES.end;
 
 /// Each has pages and transactions of its own, so that new costs do not wait for many ROAs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +50,7 @@ enum Page {
     CostSummary(Box<CostSummary>),
     CostLayout(costs::Layout),
     Costs(costs::CostPage),
+    Metrics(metrics::MetricPage),
 }
 
 /// One version of all ROAs and costs. The default has none yet.
@@ -69,6 +73,7 @@ impl RoasAndCosts {
         let of_page = |page: &Arc<Page>| match &**page {
             Page::Roas(roas) => size_of::<Page>() + roas.bytes(),
             Page::Costs(costs) => size_of::<Page>() + costs.bytes(),
+            Page::Metrics(metrics) => size_of::<Page>() + metrics.bytes(),
             _ => size_of::<Page>(),
         };
         self.pages.iter().flatten().map(of_page).sum()

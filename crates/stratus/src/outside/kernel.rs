@@ -3,21 +3,23 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bgp::Prefix;
 use futures_util::future::join_all;
-use inputs::igp::{self, KernelLearner, KernelRoutes};
+use inputs::igp::{self, BETWEEN_READS, KernelAnswers, KernelLearner, KernelMetric, KernelRoutes};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::Log;
 use super::costs::cluster_of;
 use super::questions::Ask;
+use crate::clock::unix_time;
 use crate::netlink::{self, attributes};
 use crate::runtime::aside;
 
-const BETWEEN_READS: Duration = Duration::from_millis(250);
+/// A table that is too large is read up to the limit each time, for nothing.
+const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 /// A node that takes longer is left out of this round.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// The writer holds a prefix twice for each node.
@@ -46,37 +48,43 @@ pub(super) async fn run(log: Log<'_>, table: u32, budget_bytes: usize) {
         most_prefixes: igp::most_bytes(budget_bytes) / BYTES_PER_PREFIX,
     };
     let mut learner = KernelLearner::default();
-    let (mut last, mut errors) = (None, BTreeMap::new());
+    let mut errors = BTreeMap::new();
     loop {
-        let mut answers = BTreeMap::new();
-        for (node, answer) in ask_all(log, query).await {
+        let answers = ask_all(log, query).await;
+        for (node, answer) in &answers {
             match answer {
-                Ok(routes) => _ = (errors.remove(&node), answers.insert(node, routes)),
-                Err(error) if errors.get(&node) == Some(&error) => {}
-                Err(error) => {
+                None => {}
+                Some(Ok(_)) => _ = errors.remove(node),
+                Some(Err(error)) if errors.get(node) == Some(error) => {}
+                Some(Err(error)) => {
                     warn!("cannot use `igp.kernel_table` of {node}: {error}");
-                    errors.insert(node, error);
+                    errors.insert(node.clone(), error.clone());
                 }
             }
         }
+        let is_refused = answers
+            .values()
+            .all(|answer| matches!(answer, Some(Err(_))));
         let writer = log.writer().await;
         // A change of the table ends this task only some time later, and these are not the new roots' costs.
-        let present = (writer.config.kernel_table() == Some(table)).then_some((
-            answers,
-            writer.version,
-            writer.has_reached_config,
-        ));
-        if let Some((answers, ..)) = present.as_ref().filter(|_| present != last) {
+        if writer.config.kernel_table() == Some(table) {
             let cluster = cluster_of(&writer);
-            let update = learner.update(answers, &cluster, &writer.roas_and_costs, Instant::now());
-            log.commit(|wanted| update.apply(wanted)).await;
+            let update = learner.update(answers, &cluster, &writer.roas_and_costs, unix_time());
+            if let Some(update) = update {
+                log.commit(|wanted| update.apply(wanted)).await;
+            }
         }
-        last = present;
-        sleep(BETWEEN_READS).await;
+        drop(writer);
+        sleep(if is_refused {
+            AFTER_REFUSAL
+        } else {
+            BETWEEN_READS
+        })
+        .await;
     }
 }
 
-async fn ask_all(log: Log<'_>, query: KernelQuery) -> Vec<(String, Result<KernelRoutes, String>)> {
+async fn ask_all(log: Log<'_>, query: KernelQuery) -> KernelAnswers {
     let own = log.nodes.handle.name.to_string();
     let ask = async |node: String| {
         let answer = async {
@@ -85,11 +93,11 @@ async fn ask_all(log: Log<'_>, query: KernelQuery) -> Vec<(String, Result<Kernel
                 false => log.nodes.ask(&node, Ask::KernelRoutes(query)).await,
             }
         };
-        let answer = timeout(ANSWER_TIME, answer).await.ok()??;
-        Some((node, answer))
+        let answer = timeout(ANSWER_TIME, answer).await.ok().flatten();
+        (node, answer)
     };
     let nodes = log.nodes.others().await.into_iter().chain([own.clone()]);
-    Vec::from_iter(join_all(nodes.map(ask)).await.into_iter().flatten())
+    KernelAnswers::from_iter(join_all(nodes.map(ask)).await)
 }
 
 /// This node's. The kernel may wait for a lock that any program on the machine can hold.
@@ -108,26 +116,35 @@ fn dump(query: KernelQuery) -> io::Result<KernelRoutes> {
         let mut request = vec![0; ROUTE];
         (request[0], request[5], request[7]) = (family, protocol, libc::RTN_UNICAST);
         netlink::put_attribute(&mut request, libc::RTA_TABLE, &query.table.to_ne_bytes());
-        let found = match netlink::ask(&socket, libc::RTM_GETROUTE, libc::NLM_F_DUMP, &request) {
-            // A table exists only from its first route.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            found => found?,
-        };
-        for (prefix, metric) in found.iter().filter_map(|body| route_in(body, family)) {
-            let lowest = routes.entry(prefix).or_insert(metric);
-            *lowest = metric.min(*lowest);
-        }
-        if routes.len() > query.most_prefixes {
+        let take = |body: &[u8]| {
+            if let Some((prefix, metric)) = route_in(body, family) {
+                let lowest = routes.entry(prefix).or_insert(metric);
+                *lowest = metric.min(*lowest);
+            }
             let most = query.most_prefixes;
-            let text = format!("it has over {most} prefixes; raise `memory.budget_mib`");
-            return Err(io::Error::other(text));
+            if routes.len() > most {
+                let text = format!("it has over {most} prefixes; raise `memory.budget_mib`");
+                return Err(io::Error::other(text));
+            }
+            Ok(())
+        };
+        match netlink::ask_each(
+            &socket,
+            libc::RTM_GETROUTE,
+            libc::NLM_F_DUMP,
+            &request,
+            take,
+        ) {
+            // A table exists only from its first route.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            outcome => outcome?,
         }
     }
     Ok(routes)
 }
 
 /// None for a default route, which has no destination, and for the node's own subnets, which outlast its adjacencies.
-fn route_in(body: &[u8], family: u8) -> Option<(Prefix, u32)> {
+fn route_in(body: &[u8], family: u8) -> Option<(Prefix, KernelMetric)> {
     let (head, rest) = body.split_first_chunk::<ROUTE>()?;
     let value = |wanted| Some(attributes(rest).find(|(kind, _)| *kind == wanted)?.1);
     NEXT_HOP_ATTRIBUTES.into_iter().find_map(value)?;
@@ -139,10 +156,11 @@ fn route_in(body: &[u8], family: u8) -> Option<(Prefix, u32)> {
     // The kernel's metric is part of a route's key, and BIRD leaves the old route behind when that changes.
     let mut metrics = value(libc::RTA_METRICS).into_iter().flat_map(attributes);
     let rtt = metrics.find_map(|(kind, bytes)| (kind == RTAX_RTT).then_some(bytes));
-    let metric = rtt
-        .or(value(libc::RTA_PRIORITY))
-        .and_then(|bytes| bytes.try_into().ok());
-    let metric = metric.map_or(0, u32::from_ne_bytes);
+    let number = |bytes: &[u8]| bytes.try_into().map_or(0, u32::from_ne_bytes);
+    let metric = match rtt {
+        Some(rtt) => KernelMetric::Rtt(number(rtt)),
+        None => KernelMetric::Priority(value(libc::RTA_PRIORITY).map_or(0, number)),
+    };
     Some((Prefix::new(address, head[1])?, metric))
 }
 
@@ -172,11 +190,16 @@ fn only_an_igps_unicast_routes_in_the_table_count_each_by_its_lowest_metric() {
             table,
             most_prefixes,
         });
-        routes.map(|all| Vec::from_iter(all.iter().map(|route| format!("{} {}", route.0, route.1))))
+        routes
+            .map(|all| Vec::from_iter(all.iter().map(|route| format!("{} {:?}", route.0, route.1))))
     };
     assert_eq!(
         read(1000, 3).unwrap(),
-        ["10.0.0.1/32 20", "10.0.1.0/24 0", "10.0.3.0/24 77"]
+        [
+            "10.0.0.1/32 Priority(20)",
+            "10.0.1.0/24 Priority(0)",
+            "10.0.3.0/24 Rtt(77)"
+        ]
     );
     assert!(read(7, 2).unwrap().is_empty());
     assert!(read(1000, 1).unwrap_err().to_string().contains("over 1"));
