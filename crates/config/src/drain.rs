@@ -37,7 +37,20 @@ fn drained_group(group: &Group) -> Group {
     }
 }
 
+impl Group {
+    /// Whether it has lowered a limit on prefixes that backup paths count against.
+    pub fn limits_prefixes(&self) -> bool {
+        self.max_prefixes < crate::memory::DEFAULT_MAX_PREFIXES
+            || (self.max_prefixes_in.iter()).any(|it| it.0 != Family::RtConstrain)
+    }
+}
+
 impl Config {
+    /// Whether some peer's group [does](Group::limits_prefixes).
+    pub fn limits_prefixes(&self) -> bool {
+        Config::groups_across(self, self).any(|(group, _)| group.limits_prefixes())
+    }
+
     /// This configuration with `peer` drained, or no longer.
     pub fn with_peer_drained(&self, peer: IpAddr, is_drained: bool) -> Result<Config, Error> {
         let mut peers = self.router.drained_peers.clone();

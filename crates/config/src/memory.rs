@@ -7,7 +7,7 @@ use crate::file;
 pub const LEAST_MEMORY_BYTES: usize = 256 << 20;
 
 /// Room for a full table with several paths to each prefix.
-const DEFAULT_MAX_PREFIXES: u32 = 8_000_000;
+pub(crate) const DEFAULT_MAX_PREFIXES: u32 = 8_000_000;
 const DEFAULT_WARNING_PERCENT: u8 = 80;
 /// Long enough that a peer which cannot mend itself causes little churn, and short enough that one
 /// which has needs no operator.

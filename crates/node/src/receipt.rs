@@ -26,6 +26,8 @@ pub struct Inquiry {
     pub(crate) index: Option<LogIndex>,
     /// Each with the epoch whose owner is to answer.
     pub(crate) slots: BTreeMap<SlotId, Epoch>,
+    /// A thread begins here, as it may lack the time for all its slots.
+    pub(crate) first: SlotId,
 }
 
 /// What one thread says to an [`Inquiry`].
@@ -41,6 +43,8 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Progress {
     Restarting,
+    /// It has not returned within its Restart Time, so it may be away for hours.
+    Away,
     Unsent,
     /// The change ends within the first `written` bytes of its session's output.
     Sent {
@@ -78,6 +82,7 @@ pub struct Receipt {
     index: Option<LogIndex>,
     /// The slots that are not done. None until the owner has named its peers.
     slots: BTreeMap<SlotId, Option<BTreeMap<IpAddr, Awaited>>>,
+    inquiries: u16,
     acknowledged: usize,
     ended: BTreeSet<IpAddr>,
 }
@@ -91,6 +96,7 @@ impl Receipt {
             version: map.policy_version_at(index),
             index: None,
             slots: crate::view::all_slots().map(|slot| (slot, None)).collect(),
+            inquiries: 0,
             acknowledged: 0,
             ended: BTreeSet::new(),
         }
@@ -103,13 +109,16 @@ impl Receipt {
     }
 
     /// What to ask all nodes next. `map` must be from after the change.
-    pub fn inquiry(&self, map: &Map) -> Inquiry {
+    pub fn inquiry(&mut self, map: &Map) -> Inquiry {
+        self.inquiries = self.inquiries.wrapping_add(1);
+        let first = (self.slots.keys()).nth(usize::from(self.inquiries) % self.slots.len().max(1));
         let with_epoch = |&slot: &SlotId| Some((slot, map.slot(slot)?.epoch));
         Inquiry {
             generation: self.generation,
             change: self.change,
             version: self.version,
             index: self.index,
+            first: first.copied().unwrap_or(SlotId(0)),
             slots: self.slots.keys().filter_map(with_epoch).collect(),
         }
     }
@@ -129,7 +138,8 @@ impl Receipt {
             };
             let awaited = awaited.get_or_insert_with(|| peers.keys().map(unsent).collect());
             awaited.retain(|peer, awaited| {
-                let Some(&progress) = peers.get(peer) else {
+                let Some(&progress) = peers.get(peer).filter(|it| !matches!(it, Progress::Away))
+                else {
                     self.ended.insert(*peer);
                     return false;
                 };
@@ -164,7 +174,7 @@ impl Receipt {
         all.map(|(&peer, awaited)| (peer, awaited.delay)).collect()
     }
 
-    /// The peers whose sessions ended before they had acknowledged it.
+    /// The peers whose sessions ended before they had acknowledged it, and those that are away past their Restart Time.
     pub fn ended(&self) -> &BTreeSet<IpAddr> {
         &self.ended
     }

@@ -151,7 +151,7 @@ class Network:
         status, text = self.attempt("peer", "drain", first.address)
         self.claim(status == 1 and f"{client.address} would lose 1 " in text, f"the loss was not refused: {text}")
         sole = self.ask("peer", "drain", first.address, "--allow-loss")["without_alternative"]["prefixes"]
-        self.claim(sole == ["65000:1:10.2.0.0/24"], f"the VPN routes without an alternative are {sole}")
+        self.claim(sole == ["65000:1:10.2.0.0/24", "65000:1:10.3.0.0/24"], f"the VPN routes without an alternative are {sole}")
         sole = self.ask("peer", "drain", second.address, "--allow-loss")["without_alternative"]["prefixes"]
         self.claim(len(sole) == 3, f"beside another drained peer, they are {sole}")
         for peer in first, second:

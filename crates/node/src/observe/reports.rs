@@ -233,6 +233,8 @@ pub struct PeerInfo {
     pub address: IpAddr,
     /// Its established connection, or else any other.
     pub session: Option<SessionInfo>,
+    /// The name of its established session.
+    pub established: Option<rib::SessionId>,
     /// How its established session speaks.
     pub dialect: Option<Dialect>,
     /// The OPEN with which it began that session, or nothing.
@@ -251,6 +253,7 @@ impl PeerInfo {
         PeerInfo {
             address,
             session: None,
+            established: None,
             dialect: None,
             open: Default::default(),
             filter: None,
@@ -422,8 +425,8 @@ pub enum Effect {
     None,
     /// It has a session, which cannot outlast this life of its slot.
     Up(SlotLife),
-    /// Its session of that life has ended, for this reason.
-    Down(SlotLife, String),
+    /// Its session of that life has ended, for this reason. The flag is set if it may keep our routes (RFC 4724).
+    Down(SlotLife, String, bool),
     /// An error that is no flap, such as the end of a connection that was not established.
     Failed(String),
     /// A connection that was not established has ended without telling of a fault: in a collision, or with no NOTIFICATION.
@@ -438,7 +441,7 @@ impl Effect {
     /// The peer's last error, if this is one.
     pub fn error(&self) -> Option<&str> {
         match self {
-            Effect::Down(_, reason) | Effect::NotBack(_, reason) => Some(reason),
+            Effect::Down(_, reason, _) | Effect::NotBack(_, reason) => Some(reason),
             Effect::Failed(reason) | Effect::Restarting(reason) => Some(reason),
             Effect::None | Effect::Up(_) | Effect::Abandoned(_) => None,
         }

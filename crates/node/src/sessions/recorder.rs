@@ -128,7 +128,8 @@ impl Recorder {
         now: Instant,
     ) {
         // A restarting session was counted when it lost its connection.
-        self.counters.sessions_ended += u64::from(last_state == LastState::Established);
+        self.counters.sessions_ended +=
+            u64::from(matches!(last_state, LastState::Established { .. }));
         let (text, effect) = if last_state == LastState::Opening {
             tracing::info!(%peer, "session not established: {reason}");
             let text = format!("session not established: {reason}");
@@ -140,8 +141,10 @@ impl Recorder {
             tracing::warn!(%peer, "session ended: {reason}");
             let text = format!("session ended: {reason}");
             match last_state {
-                LastState::Restarting => (text, Effect::NotBack(life, reason)),
-                _ => (text, Effect::Down(life, reason)),
+                LastState::Established {
+                    has_graceful_restart,
+                } => (text, Effect::Down(life, reason, has_graceful_restart)),
+                _ => (text, Effect::NotBack(life, reason)),
             }
         };
         let severity = effect.error().map_or(Info, |_| Warning);

@@ -12,8 +12,8 @@ use crate::sessions::session::Session;
 use crate::view::View;
 
 impl Worker {
-    /// How far the peers have come whose sessions this thread owns.
-    pub fn answer(&self, inquiry: &Inquiry) -> Answer {
+    /// How far the peers have come whose sessions this thread owns. The slots that it has no time for are asked again.
+    pub fn answer(&self, inquiry: &Inquiry, is_time_up: impl Fn() -> bool) -> Answer {
         let version = PolicyVersion(inquiry.version);
         let Some((_, slots)) = self.group().filter(|(_, slots)| {
             slots.view.map.generation == inquiry.generation
@@ -36,20 +36,30 @@ impl Worker {
             .map(|own| own.min(inquiry.index.unwrap_or(own)));
         let asked = (slots.replayed())
             .filter(|slot| inquiry.slots.get(slot) == Some(&view.slot(*slot).epoch));
-        let mut answer = Answer {
-            index,
-            slots: asked.map(|slot| (slot, BTreeMap::new())).collect(),
-        };
-        for session in slots.sessions() {
-            let address = session.address();
-            if let Some(peers) = answer.slots.get_mut(&view.slot_of(address))
-                && let Some(progress) = progress(session, Some(version).zip(index), &view.config)
-                && matches!(peers.get(&address), None | Some(Progress::Restarting))
-            {
-                peers.insert(address, progress);
+        let (mut asked, mut answered) = (Vec::from_iter(asked), BTreeMap::new());
+        asked.sort_unstable_by_key(|&slot| (slot < inquiry.first, slot));
+        for slot in asked {
+            let mut peers = BTreeMap::new();
+            for session in slots.sessions_of(slot) {
+                let address = session.address();
+                if let Some(progress) = progress(session, Some(version).zip(index), &view.config)
+                    && matches!(
+                        peers.get(&address),
+                        None | Some(Progress::Restarting | Progress::Away)
+                    )
+                {
+                    peers.insert(address, progress);
+                }
+            }
+            answered.insert(slot, peers);
+            if is_time_up() {
+                break;
             }
         }
-        answer
+        Answer {
+            index,
+            slots: answered,
+        }
     }
 }
 
@@ -73,22 +83,27 @@ fn progress(
         Phase::Established(_) if session.is_deferrable() => return Some(Progress::Restarting),
         Phase::Established(_) => session.replica.phase.established()?,
         Phase::Restarting(_) => {
+            let is_away = session.replica.staleness.has_outlasted_restart_time();
             let is_client = group.is_some_and(|it| {
                 it.export.constant() != Some(Verdict::Reject) || !it.default_routes.is_empty()
             });
-            return is_client.then_some(Progress::Restarting);
+            return is_client.then_some(if is_away {
+                Progress::Away
+            } else {
+                Progress::Restarting
+            });
         }
         Phase::OpenSent | Phase::OpenConfirm(_) | Phase::Closing(_) => return None,
     };
     let held = session.adj_rib_out();
     let is_sent = (target.zip(group))
         .is_some_and(|(target, group)| held.has_reached(target, (config, group, &agreed.dialect)));
-    let may_hold_routes = !held.holds_nothing() || agreed.graceful_restart.is_some();
     Some(match is_sent {
         false => Progress::Unsent,
         true => Progress::Sent {
             session: session.replica.id,
-            written: session.fsm.proposed().written() * u64::from(may_hold_routes),
+            // Also if it is due no routes, as the withdrawals of its last may be on their way.
+            written: session.fsm.proposed().written(),
             acked: session.transport.tcp.acked(),
         },
     })

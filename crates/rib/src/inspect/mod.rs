@@ -5,7 +5,6 @@
 //! the decision process between them, under two configurations; `census` counts. So routing keeps no record of what it
 //! has refused, and counts nothing for each route.
 
-mod alternatives;
 mod by_targets;
 mod census;
 mod inbound;
@@ -15,11 +14,12 @@ mod preview;
 mod tests;
 
 pub use self::{
-    alternatives::SoleRoutes,
     census::{ExportCensus, Hits, ImportCensus, Likes},
     inbound::{Accepted, Importer, Refusal},
     outbound::{Outbound, Withheld},
-    preview::{Batch, Counts, Example, Findings, Kind, Preview},
+    preview::{
+        Backups, Batch, Counts, Example, Findings, Kind, Losses, Neighbour, Outage, Preview,
+    },
 };
 pub use crate::{
     change_log::{Buckets, ChangeCursor, Changes, bucket_of},

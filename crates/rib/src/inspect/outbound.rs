@@ -138,6 +138,14 @@ impl Outbound {
         path.source == peer && !self.groups.return_to_source(key, path)
     }
 
+    /// Whether a path is not reflected because the peer has a session with its source (RFC 4456).
+    pub(super) fn is_meshed_with(&self, family: Family, path: &Path<'_>) -> bool {
+        self.carries(family)
+            && ((path.role, self.group.role) == (Role::NonClient, Role::NonClient)
+                || (self.group.meshed_cluster_in(family))
+                    .is_some_and(|it| path.is_of_client_in(it)))
+    }
+
     /// The attributes with which a path is sent, and the longest NLRI that fits beside them.
     pub(super) fn outgoing<'a>(
         &self,

@@ -108,7 +108,7 @@ fn random_session(net: u8, host: u8, rng: &mut StdRng) -> (Source, Dialect, AdjI
     (source, dialect, routes)
 }
 
-fn decide(config: &Arc<Config>, sessions: &[(Source, Dialect, AdjIn)]) -> LocRib {
+pub(super) fn decide(config: &Arc<Config>, sessions: &[(Source, Dialect, AdjIn)]) -> LocRib {
     let (mut shards, mut table) = (Shards::new(Arc::clone(config), 1), LocRib::default());
     for shard in ShardId::all() {
         shards.acquire(shard);
@@ -131,7 +131,7 @@ fn decide(config: &Arc<Config>, sessions: &[(Source, Dialect, AdjIn)]) -> LocRib
     table
 }
 
-fn everything(after: Option<Key>, most_routes: usize) -> Window {
+pub(super) fn everything(after: Option<Key>, most_routes: usize) -> Window {
     Window {
         keys: Keys::After(0..crate::SHARDS as u16, after),
         most_routes,
@@ -348,6 +348,7 @@ fn vpn_counts(keys: [&str; 2], preferred: [u8; 2]) -> Counts {
             "router = {{ asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }}
             igp = {{ default_cost = 9, costs = {{ '10.0.0.{}' = 1 }} }}
             policy.none.default = 'reject'
+            policy.not-its-own = {{ default = 'accept', term = [{{ match.peer = ['10.0.0.1'], then.action = 'reject' }}] }}
             group.all = {{ role = 'client', families = ['vpnv4'] }}
             peer = [{{ address = '10.0.0.0/24', group = 'all' }}, {{ address = '10.0.0.1', group = 'all', {} }}]",
             preferred[side], keys[side]
@@ -412,6 +413,12 @@ fn a_loss_is_excused_only_if_the_peers_own_path_wins_and_leaves_no_other_to_send
         let counts = vpn_counts(keys, preferred);
         assert_eq!((counts.lost, counts.lost_to_own), (1, excused), "{keys:?}");
     }
+}
+
+#[test]
+fn bug_3151_a_peers_own_path_wins_even_if_export_would_withhold_it() {
+    let counts = vpn_counts(["export = 'not-its-own'"; 2], [2, 1]);
+    assert_eq!((counts.lost, counts.lost_to_own), (1, 1));
 }
 
 #[test]

@@ -188,7 +188,11 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             (super::history::copy::answer(api, ask).await).unwrap_or_default()
         }
         Question::Receipt(inquiry) => {
-            encode_answer(handle.on_workers(move |it, _| it.answer(&inquiry)).await)
+            let answer = move |it: &mut node::Worker, _| {
+                let deadline = guard::Deadline::within_turn(super::receipts::ANSWER_TIME);
+                it.answer(&inquiry, || deadline.has_passed())
+            };
+            encode_answer(handle.on_workers(answer).await)
         }
         Question::Kept => encode(&*lock(&handle.kept)),
         Question::Events {

@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::questions::Question;
-use super::{Api, Failure, Reply, name_of};
+use super::{Api, Failure, Reply, lock, name_of, now};
 
 const DEFAULT_WAIT_S: u64 = 30;
 pub(crate) const LONGEST_WAIT_S: u64 = 3600;
+/// What one inquiry may take of a routing thread's turn.
+pub(super) const ANSWER_TIME: Duration = Duration::from_millis(10);
 /// The pause between two inquiries is a tenth of the time so far, within these bounds.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -42,7 +44,8 @@ pub(crate) struct Receipt {
     pub(crate) acknowledged: usize,
     /// Those that have not.
     pub(crate) awaited: Vec<Awaited>,
-    /// Those whose sessions ended first. A new session is sent the present routes.
+    /// Those whose sessions ended first, and those that are away with graceful restart and not awaited.
+    /// They may keep earlier routes until a new session is sent the present ones.
     pub(crate) ended: Vec<IpAddr>,
     /// The nodes that have not said which peers they have.
     pub(crate) silent_nodes: BTreeSet<String>,
@@ -87,6 +90,8 @@ impl Api {
         }
         let mut map = view.map;
         let mut receipt = node::receipt::Receipt::new(&map, LogIndex(index));
+        // One that returns meanwhile is not awaited, and one that leaves may do so before its slot answers.
+        let mut absent = self.absent_helpers(&map).await?;
         loop {
             let inquiry = receipt.inquiry(&map);
             let question = Question::Receipt(inquiry.clone());
@@ -108,15 +113,42 @@ impl Api {
                 Err(_) => {}
             }
             if receipt.is_complete() || Instant::now() >= deadline {
-                return Ok(describe(index, &receipt, &map));
+                absent.extend(self.absent_helpers(&map).await?);
+                return Ok(describe(index, &receipt, &map, absent));
             }
             let pause = (began.elapsed() / 10).clamp(LEAST_PAUSE, LONGEST_PAUSE);
             sleep_until(deadline.min(Instant::now() + pause)).await;
         }
     }
+
+    /// The peers without a session that may still use our routes, as the times that we offered them are not over.
+    async fn absent_helpers(&self, map: &Map) -> Result<BTreeSet<IpAddr>, Failure> {
+        self.catch_up_on_events(map).await?;
+        let config = self.running(map)?.config.clone();
+        let may_keep_routes = |(peer, since): &(IpAddr, Duration)| {
+            let group = config.peer(*peer).map(|it| &it.group);
+            (group.and_then(|it| it.graceful_restart)).is_some_and(|offer| {
+                let stale_time = offer.families.iter().map(|it| offer.stale_time(it)).max();
+                let longest_s = u32::from(offer.restart_time) + stale_time.unwrap_or(0);
+                since.as_secs() < longest_s.into()
+            })
+        };
+        let absent = lock(&self.events).log.absent_helpers(now());
+        Ok(absent
+            .into_iter()
+            .filter(may_keep_routes)
+            .map(|it| it.0)
+            .collect())
+    }
 }
 
-fn describe(index: u64, receipt: &node::receipt::Receipt, map: &Map) -> Receipt {
+fn describe(
+    index: u64,
+    receipt: &node::receipt::Receipt,
+    map: &Map,
+    mut absent: BTreeSet<IpAddr>,
+) -> Receipt {
+    absent.extend(receipt.ended());
     let unknown = receipt.unknown_slots().filter_map(|slot| map.slot(slot));
     let awaited = receipt.awaited().into_iter();
     Receipt {
@@ -125,7 +157,7 @@ fn describe(index: u64, receipt: &node::receipt::Receipt, map: &Map) -> Receipt 
         underway: !receipt.is_decided(),
         acknowledged: receipt.acknowledged(),
         awaited: Vec::from_iter(awaited.map(|(address, reason)| Awaited { address, reason })),
-        ended: receipt.ended().iter().copied().collect(),
+        ended: absent.into_iter().collect(),
         silent_nodes: unknown.map(|slot| name_of(map, slot.owner)).collect(),
     }
 }

@@ -6,6 +6,7 @@ mod auditing;
 mod authors;
 mod current;
 mod disks;
+mod drains;
 mod identity;
 mod listings;
 mod loss_guard;

@@ -18,9 +18,12 @@ pub(super) struct Drain {
     /// Only say what would change
     #[arg(long)]
     dry_run: bool,
-    /// Go ahead although some peer may not be sent an alternative, and so loses a route
+    /// Go ahead although some peer may not be sent an alternative, or a stale path would win
     #[arg(long)]
     allow_loss: bool,
+    /// Go ahead although backup paths may take a peer past its `max_prefixes`, which ends its session
+    #[arg(long)]
+    force: bool,
     /// Fail if the clients lack the alternatives after this time. The peer stays drained
     #[arg(long, value_name = "TIME", value_parser = seconds, default_value = "10m")]
     timeout: u64,
@@ -33,6 +36,7 @@ pub(super) async fn drain(api: &Connection, asked: Drain) -> anyhow::Result<()> 
     let call = call.query(Draining {
         dry_run: asked.dry_run,
         allow_loss: asked.allow_loss,
+        force: asked.force,
         no_wait: asked.waiting.no_wait,
         timeout_s: Some(asked.timeout),
     })?;
@@ -41,8 +45,17 @@ pub(super) async fn drain(api: &Connection, asked: Drain) -> anyhow::Result<()> 
     Seen::of_this_account().note_change(&drained.outcome);
     let printed = api.print(&drained, |it| {
         let receipt = it.receipt.as_ref().map(receipts::text);
-        let sole = (it.without_alternative.as_ref()).map(|sole| sole_routes(sole, asked.address));
-        text::outcome(&it.outcome) + &receipt.unwrap_or_default() + &sole.unwrap_or_default()
+        let peer = asked.address;
+        let sole = match &it.without_alternative {
+            Some(sole) => Some(sole_routes(sole, peer)),
+            None => (it.receipt.as_ref().filter(|it| it.complete)).map(|_| {
+                format!("{peer} has no established session, so nothing is known of its routes.\n")
+            }),
+        };
+        let refusal =
+            (it.refusal.as_ref()).map(|why| format!("The drain would be refused: {why}.\n"));
+        text::outcome(&it.outcome)
+            + &String::from_iter([refusal, receipt, sole].into_iter().flatten())
     });
     drained
         .receipt

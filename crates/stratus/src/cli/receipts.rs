@@ -53,7 +53,12 @@ pub(super) fn text(receipt: &Receipt) -> String {
         };
         (heading, it.address.to_string())
     });
-    let ended = (receipt.ended.iter()).map(|it| ("Sessions that ended first", it.to_string()));
+    let ended = (receipt.ended.iter()).map(|it| {
+        (
+            "Sessions that ended first, whose peers may keep earlier routes",
+            it.to_string(),
+        )
+    });
     let silent = (receipt.silent_nodes.iter()).map(|it| ("Nodes that do not answer", it.clone()));
     for (heading, name) in awaited.chain(ended).chain(silent) {
         lists.entry(heading).or_default().push(name);

@@ -107,7 +107,8 @@ impl World {
             let inquiry = wait.receipt.inquiry(map);
             let processes = self.machines.iter().filter_map(|it| it.process.as_ref());
             for worker in processes.flat_map(|process| &process.workers) {
-                wait.receipt.note(&inquiry, worker.answer(&inquiry));
+                wait.receipt
+                    .note(&inquiry, worker.answer(&inquiry, || false));
             }
             let reading = self.peers.iter().filter(|peer| peer.has_read_update());
             let peers = (wait.peers).get_or_insert_with(|| reading.map(|it| it.number).collect());

@@ -278,7 +278,7 @@ impl EventLog {
             } else if let Effect::Abandoned(_) = effect {
                 self.last_abandoned.offer(peer, &record, &mut self.kept);
             }
-            if let Effect::Up(life) | Effect::Down(life, _) | Effect::NotBack(life, _) = effect {
+            if let Effect::Up(life) | Effect::Down(life, ..) | Effect::NotBack(life, _) = effect {
                 self.last_states
                     .offer((peer, *life), &record, &mut self.kept);
             }
@@ -426,6 +426,20 @@ impl EventLog {
         open.map(|(&session, _)| session)
     }
 
+    /// The peers that may have kept our routes when their last session ended (RFC 4724), and how long ago that was.
+    pub fn absent_helpers(&self, now: Instant) -> Vec<(IpAddr, Duration)> {
+        let all = Vec::from_iter(&self.last_states.0);
+        let absent = all.chunk_by(|a, b| a.0.0 == b.0.0).filter_map(|lives| {
+            let ((peer, _), last) = lives.iter().max_by_key(|it| it.1.stamp)?;
+            matches!(
+                last.event()?.1,
+                Effect::Down(.., true) | Effect::NotBack(..)
+            )
+            .then(|| (*peer, self.clock_at(now).saturating_sub(last.stamp.at)))
+        });
+        absent.collect()
+    }
+
     /// Those that began in another life of their slot, each with why it ended.
     pub fn lost_sessions(
         &self,
@@ -462,7 +476,8 @@ impl EventLog {
             at = next.stamp.at - MOMENT;
             event.time_ms = next.event().map_or(event.time_ms, |(it, _)| it.time_ms);
         }
-        let effect = Effect::Down(life, reason.to_owned());
+        // What the session had agreed on is lost with it.
+        let effect = Effect::Down(life, reason.to_owned(), true);
         self.write_one(at.max(began + MOMENT), Body::Event(event, effect));
     }
 

@@ -42,7 +42,11 @@ pub(super) fn write(
             text: text.into(),
             ..Event::default()
         };
-        (now(), event, Effect::Down(SlotLife::default(), text.into()))
+        (
+            now(),
+            event,
+            Effect::Down(SlotLife::default(), text.into(), false),
+        )
     };
     log.write(peers.into_iter().map(event));
 }

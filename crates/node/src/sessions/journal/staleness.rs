@@ -186,6 +186,13 @@ impl Staleness {
         Family::ALL.into_iter().filter(has_some).collect()
     }
 
+    /// Whether the peer is away, and only its long-lived stale time keeps the session.
+    pub(crate) fn has_outlasted_restart_time(&self) -> bool {
+        let is_over =
+            |it| self.awaited[it].is_none() || self.long_lived_below[it] == self.begun[it];
+        self.lost && Family::ALL.into_iter().all(is_over)
+    }
+
     /// In how many seconds the last stale route dies, if there are any.
     pub(crate) fn longest_wait_s(&self) -> Option<u32> {
         let awaited = Family::ALL

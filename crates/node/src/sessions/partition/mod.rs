@@ -258,6 +258,10 @@ impl Slots {
         self.owned.values().flat_map(|owner| &owner.sessions)
     }
 
+    pub(crate) fn sessions_of(&self, slot: SlotId) -> impl Iterator<Item = &Session> {
+        self.owned.get(slot).into_iter().flat_map(|it| &it.sessions)
+    }
+
     /// The session of `peer` whose routes count.
     pub(crate) fn routing_session(&self, peer: std::net::IpAddr) -> Option<&Session> {
         let sessions = &self.owned.get(self.view.slot_of(peer))?.sessions;

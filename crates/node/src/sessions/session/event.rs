@@ -40,7 +40,10 @@ pub(crate) enum Event {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LastState {
     Opening,
-    Established,
+    Established {
+        /// The peer has the capability, if only as a helper.
+        has_graceful_restart: bool,
+    },
     Restarting,
 }
 
@@ -69,7 +72,9 @@ impl Event {
             Phase::Closing(reason) => Some(Event::Ended {
                 reason: reason.clone(),
                 last_state: match from {
-                    Phase::Established(_) => LastState::Established,
+                    Phase::Established(agreed) => LastState::Established {
+                        has_graceful_restart: agreed.graceful_restart.is_some(),
+                    },
                     Phase::Restarting(_) => LastState::Restarting,
                     _ => LastState::Opening,
                 },

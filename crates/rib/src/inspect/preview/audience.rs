@@ -8,6 +8,7 @@ use std::{
 use bgp::{Attributes, Family, Key};
 use config::LocationId;
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -146,19 +147,28 @@ impl Audience {
         if let Some(targets) = all().find_map(|it| it.targets.as_ref()) {
             return self.count_filtered(targets, field, tally);
         }
-        let is_source = |peer: &IpAddr| all().any(|it| it.from == Some(*peer));
-        let other = self.peers.iter().find(|it| !is_source(it)).copied();
+        let sources = self.sources(field);
+        let other = self.peers.iter().find(|it| !sources.contains(it)).copied();
         let is_real = other.is_some() || self.rules.is_none();
         let common = self.compare(other, field, is_real.then_some(tally));
         tally.common.add(common, 1);
-        for (at, Sent { from, .. }) in all().enumerate() {
-            if let Some(from) = from
-                && self.peers.contains(from)
-                && all().take(at).all(|it| it.from != Some(*from))
-            {
-                self.count_apart(*from, common, field, tally);
-            }
+        for source in sources {
+            self.count_apart(source, common, field, tally);
         }
+    }
+
+    /// Its peers that fare differently, as a path is their own: one that is sent, or the new best if none is any more.
+    fn sources(&self, field: &mut Field<'_>) -> SmallVec<[IpAddr; 4]> {
+        let is_lost = !self.sent[OLD].is_empty() && self.sent[NEW].is_empty();
+        let takes = self.takes(NEW, field.key.family());
+        let best = is_lost.then(|| field.ranking(NEW, takes).next()).flatten();
+        let winner = best.map(|place| field.source(field.pick(place)).address);
+        let all = self.sent.iter().flatten().filter_map(|it| it.from);
+        let mut sources =
+            SmallVec::from_iter(all.chain(winner).filter(|it| self.peers.contains(it)));
+        sources.sort_unstable();
+        sources.dedup();
+        sources
     }
 
     /// Nearly always all paths have the same `targets`, and then the prefix is counted once for all filters.
@@ -168,7 +178,7 @@ impl Audience {
         let takers = || self.peers.iter().copied().filter(is_taker);
         let (mut common, mut apart) = (Counts::default(), BTreeSet::new());
         if all().all(|it| it.targets.as_ref() == Some(targets)) {
-            apart.extend(all().filter_map(|it| it.from).filter(is_taker));
+            apart.extend(self.sources(field).into_iter().filter(is_taker));
             common = self.compare(None, field, None);
             let sum = tally.by_targets.of(targets.clone());
             let changes = |it: Counts| it.lost + it.changed + it.gained;

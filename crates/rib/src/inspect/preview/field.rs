@@ -75,7 +75,7 @@ impl<'a> Field<'a> {
         self.offers[offer].1.outcomes[side]
     }
 
-    fn outcome(&self, side: usize, offer: usize) -> &'a Result<Accepted, Refusal> {
+    pub(super) fn outcome(&self, side: usize, offer: usize) -> &'a Result<Accepted, Refusal> {
         &self.outcomes[self.outcome_number(side, offer) as usize]
     }
 
@@ -101,7 +101,7 @@ impl<'a> Field<'a> {
         }
         let places = match MembershipRules::of(&self.importers[side].config, takes.0) {
             Some(rules) => self.rank_memberships(side, &rules, takes.1),
-            None => self.rank(side, takes, |_| true),
+            None => self.rank(side, takes, |_, _| true),
         };
         self.rankings.known.push((name, places.clone()));
         places
@@ -114,23 +114,27 @@ impl<'a> Field<'a> {
         depth: usize,
     ) -> Range<usize> {
         let usual = self.ranking(side, (rules.location, depth));
-        let admitted = self.rank(side, (rules.location, 1), |path| rules.admit(path));
+        let admitted = self.rank(side, (rules.location, 1), |_, path| rules.admit(path));
         match admitted.is_empty() || self.pick(admitted.start) == self.pick(usual.start) {
             true => usual,
             false => admitted,
         }
     }
 
-    fn rank(
+    /// The same among the paths that it `admits`, by their offsets or attributes.
+    pub(super) fn rank(
         &mut self,
         side: usize,
         takes: (LocationId, usize),
-        admits: impl Fn(&Path<'_>) -> bool,
+        admits: impl Fn(usize, &Path<'_>) -> bool,
     ) -> Range<usize> {
         let mut left = std::mem::take(&mut self.rankings.left);
         left.clear();
         left.extend(self.contenders(side, takes.0));
-        left.retain(|it| self.path(side, it.offset).is_ok_and(|it| admits(&it)));
+        left.retain(|it| {
+            self.path(side, it.offset)
+                .is_ok_and(|path| admits(it.offset, &path))
+        });
         let mut shortlist = std::mem::take(&mut self.rankings.shortlist);
         shortlist.clear();
         while !left.is_empty() {

@@ -6,6 +6,7 @@
 mod audience;
 mod field;
 mod findings;
+mod outage;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,10 +20,13 @@ use config::{Config, Group};
 use guard::Quarantine;
 use hashbrown::HashMap;
 
-pub use self::findings::{Counts, Example, Findings, Kind};
 use self::{
     audience::{Audience, Exported},
     field::{Field, Offer, Rankings},
+};
+pub use self::{
+    findings::{Counts, Example, Findings, Kind},
+    outage::{Backups, Losses, Neighbour, Outage},
 };
 use super::{Accepted, Excerpt, Importer, Outbound, Refusal, inbound::Cause};
 use crate::{
@@ -230,42 +234,43 @@ impl Preview {
 
     /// Tries prefixes of `batch` until it is time to pause. Returns whether it has come to the end.
     pub fn step(&mut self, batch: &mut Batch, mut is_time_to_pause: impl FnMut() -> bool) -> bool {
-        while let Some((key, _)) = batch.offers.get(batch.done) {
-            let paths = batch.offers[batch.done..].iter();
-            let end = batch.done + paths.take_while(|it| it.0 == *key).count();
-            for at in batch.done..end {
-                // What import has made is remembered, so the prefix can be begun again.
-                let (mut known, mut is_pending) = (batch.outcomes.len(), true);
-                while is_pending {
-                    is_pending = self.import(batch, at).is_pending();
-                    let has_worked = std::mem::replace(&mut known, batch.outcomes.len()) != known;
-                    if (is_pending || has_worked) && is_time_to_pause() {
-                        return false;
-                    }
-                }
-            }
-            let mut field = Field {
-                key: &batch.offers[batch.done].0,
-                offers: &batch.offers[batch.done..end],
-                excerpts: &batch.excerpts,
-                senders: &batch.senders,
-                outcomes: &batch.outcomes,
-                importers: &self.importers,
-                rankings: self.rankings.cleared(),
+        while batch.done < batch.offers.len() {
+            let Some(end) = self.import_next(batch, &mut is_time_to_pause) else {
+                return false;
             };
+            let (mut field, exported) = batch.field(end, &self.importers, &mut self.rankings);
             for (audience, tally) in self.audiences.iter_mut().zip(&mut self.findings.tallies) {
-                audience.count(&mut field, &mut batch.exported, tally);
+                audience.count(&mut field, exported, tally);
             }
             self.findings.changes_topology |= field.changes_topology();
-            batch.done = end;
-            if batch.outcome_bytes + ENTRY_BYTES * batch.exported.len() > REMEMBERED_BYTES {
-                batch.forget();
-            }
+            batch.advance(end, ENTRY_BYTES * batch.exported.len());
             if is_time_to_pause() {
                 return false;
             }
         }
         true
+    }
+
+    /// Imports all paths to the next prefix, and returns where they end. None if it has paused first.
+    fn import_next(
+        &mut self,
+        batch: &mut Batch,
+        mut is_time_to_pause: impl FnMut() -> bool,
+    ) -> Option<usize> {
+        let paths = &batch.offers[batch.done..];
+        let end = batch.done + paths.iter().take_while(|it| it.0 == paths[0].0).count();
+        for at in batch.done..end {
+            // What import has made is remembered, so the prefix can be begun again.
+            let (mut known, mut is_pending) = (batch.outcomes.len(), true);
+            while is_pending {
+                is_pending = self.import(batch, at).is_pending();
+                let has_worked = std::mem::replace(&mut known, batch.outcomes.len()) != known;
+                if (is_pending || has_worked) && is_time_to_pause() {
+                    return None;
+                }
+            }
+        }
+        Some(end)
     }
 
     /// Finds what import makes of one path on both sides.
@@ -308,11 +313,36 @@ impl Preview {
 }
 
 impl Batch {
-    fn forget(&mut self) {
-        self.imported.clear();
-        self.outcomes.clear();
-        self.exported.clear();
-        self.outcome_bytes = 0;
+    /// The next prefix, whose paths have been imported up to `end`.
+    fn field<'a>(
+        &'a mut self,
+        end: usize,
+        importers: &'a [Importer; 2],
+        rankings: &'a mut Rankings,
+    ) -> (Field<'a>, &'a mut Exported) {
+        let field = Field {
+            key: &self.offers[self.done].0,
+            offers: &self.offers[self.done..end],
+            excerpts: &self.excerpts,
+            senders: &self.senders,
+            outcomes: &self.outcomes,
+            importers,
+            rankings: rankings.cleared(),
+        };
+        (field, &mut self.exported)
+    }
+
+    /// Goes on to the prefix at `end`. Returns whether the outcomes of import are forgotten, and their numbers void.
+    fn advance(&mut self, end: usize, exported_bytes: usize) -> bool {
+        self.done = end;
+        let is_full = self.outcome_bytes + exported_bytes > REMEMBERED_BYTES;
+        if is_full {
+            self.imported.clear();
+            self.outcomes.clear();
+            self.exported.clear();
+            self.outcome_bytes = 0;
+        }
+        is_full
     }
 }
 

@@ -8,6 +8,7 @@ pub(super) mod convergence;
 pub(crate) mod drain;
 pub(super) mod edits;
 pub(super) mod identity;
+mod outage;
 pub(crate) mod own_routes;
 pub(super) mod parsing;
 pub(super) mod peer_edits;

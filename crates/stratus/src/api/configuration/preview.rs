@@ -28,7 +28,7 @@ pub(crate) const MOST_LOSS_PERCENT: u8 = 10;
 /// So few are no large loss, unless they are all.
 const SMALL_LOSS: u64 = 10;
 /// After this, a dry run shows the shards that have been tried. They are drawn by a hash of the prefix.
-const SAMPLE_TIME: Duration = Duration::from_secs(15);
+pub(super) const SAMPLE_TIME: Duration = Duration::from_secs(15);
 /// A change is tried on the whole table, or else refused. It holds up nothing urgent beyond [`SAMPLE_TIME`].
 pub(crate) const LONGEST_PREVIEW: Duration = Duration::from_secs(300);
 /// So many of each kind are shown.
