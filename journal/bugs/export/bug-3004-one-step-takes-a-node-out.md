@@ -19,7 +19,7 @@ Nothing of the first two is sent until it is whole. So they are no state of the 
 
 **The tests.** `and_if_the_changed_pages_take_many_turns_to_encode`, `many_moves_take_many_short_turns_and_none_of_the_work_is_lost`, and `one_export_step_takes_a_node_out.py`.
 
-**The cost.** While its step is encoded, a PE gets no route of any family, not even an urgent one. PEs with their own filters each pay the whole work, one after another.
+**The cost.** In that case prompt PEs still waited for up to 1.3 s. While its step is encoded, a PE gets no route of any family, not even an urgent one. PEs with their own filters each pay the whole work, one after another.
 New rules, new memberships or a route that changes its position begin the step again. The fourth time it is given up, and the order with it, so that the peer gets some routes.
 
 **Options that lost.**

@@ -38,4 +38,17 @@ Only the later withdrawal tells them apart, and by then both routes have their p
 **Still open.** A VPN prefix's shard depends on its route distinguisher, so the log itself can have the withdrawal first. No export can mend that.
 With equal targets and nodes killed, a prompt client had 200 gaps in 60,800 moves, in one run of three. On overloaded cores it also shows without a failover. `FAMILY=vpn CONTROL=1 KILL=1 routes_keep_moving.py` is expected to fail. See also [bug 1910](bug-1910-no-order-under-a-new-policy.md).
 
+**A second attempt** measured [sharding by the prefix alone](../../../experiments/vpn-shards-by-prefix.patch), which puts both routes into one shard, as for MACs. It was not kept.
+An UPDATE's routes then go to as many shards as it has prefixes, each with its own copy of the attributes. These are one run each of `services --clients 600`, with one program and a switch, on four cores that it fills:
+
+| phase | by route distinguisher: time; processor, s | by prefix alone |
+| --- | --- | --- |
+| `connect` | 39.1; 131 | 51.9; 168 |
+| `burst` | 19.0; 58 | 25.4; 80 |
+| `pe-dies` | 0.87; 2.9 | 2.17; 6.0 |
+| `pe-returns` | 1.31; 4.3 | 2.24; 7.0 |
+
+So a dead PE's routes would stay over twice as long, to close a gap that needs a failover or overload. Blocks of neighbouring prefixes would cost less, but VPNs reuse addresses, and peers that crowd a shard are closed.
+What is left to try is a barrier between the shards' owners: a VPN withdrawal waits until each has committed the announcements that were acknowledged before it.
+
 **Test.** `export/tests/moves.rs`, `moved_route_is_withdrawn_first.py` and `routes_keep_moving.py`.

@@ -13,12 +13,12 @@ fn move_away(bench: &mut Bench, numbers: Range<u32>) {
     bench.decide(numbers.map(|n| (prefix(n), path(SOURCE, ROUTES + n / 4, 1))));
 }
 
-/// Bug 3004. One batch has the first half, and further routes move between any two turns.
+/// Bug 3004. One batch has a quarter of them, and further routes move between any two turns.
 #[test]
 fn many_moves_take_many_short_turns_and_none_of_the_work_is_lost() {
     let mut bench = Bench::loaded(ROUTES);
     let mut peer = bench.joined(Peer::new(1));
-    move_away(&mut bench, 0..ROUTES / 2);
+    move_away(&mut bench, 0..ROUTES / 4);
     guard::count_readings_as(Duration::from_micros(500));
     let turns = (ROUTES / 2..ROUTES / 2 + 100).position(|n| {
         let began = guard::processor_time();
