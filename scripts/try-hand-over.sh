@@ -4,7 +4,7 @@
 # With the argument `build`, it only builds. That is needed once, and is kept in target/pinned.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-pin=4833e38c08cd860b4b8ca224a7be0a9c0d2edb2b
+pin=1a59e251eb94c1908e44eaf4ea5aba39f8677a3f
 old=$PWD/target/pinned/stratus-$pin
 
 if [ ! -x "$old" ] && ! git cat-file -e "$pin^{commit}"; then

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bug 1195. An older release holds a flowspec rule with a bit set after its prefix, and this one clears that bit.
+"""Bug 1195. An older release holds a flowspec rule with the AND bit on its first operator, and this one clears that bit.
 
 A hand-over would send the new spelling and withdraw the old, and GoBGP takes both for one rule. So it must be refused, with the
 rule's name, also with --allow-differences. Once the rule is withdrawn it must succeed. STRATUS_BIN names the older release.
@@ -7,7 +7,7 @@ rule's name, also with --allow-differences. Once the rule is withdrawn it must s
 
 from families import *
 
-RULE, NEW = bytes([5, 1, 23, 10, 1, 1]), shutil.which("stratus")
+RULE, NEW = bytes([8, 1, 23, 10, 1, 0, 3, 0xC1, 6]), shutil.which("stratus")
 
 
 def check(lab):

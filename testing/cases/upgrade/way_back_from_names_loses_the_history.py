@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The way back to 4833e38c (OLD_BIN) silently loses the whole history if a node has ever had a DNS name, and makes a change on trial permanent.
+"""The way back to the last release (OLD_BIN) silently loses the whole history if a node has ever had a DNS name, and makes a change on trial permanent.
 
 The nodes have names. As the changelog says before going back, they get IP addresses again, and are restarted in turn. Two changes follow,
 and the sessions are handed to the old release. The command succeeds, but `config history` there has none of the versions, and a rollback fails.

@@ -226,7 +226,9 @@ impl Names {
                 Ok(ip) => break ip,
                 Err(problem) => problem.to_string(),
             };
-            if let Some(ip) = last_seen.filter(|&ip| has_second || is_local(ip)) {
+            let is_still_ours =
+                |&ip: &IpAddr| (has_second || is_local(ip)) && !self.has_left(name, ip);
+            if let Some(ip) = last_seen.filter(is_still_ours) {
                 warn!("{problem}, so this node listens on {ip}, as it did before");
                 break ip;
             }
@@ -244,6 +246,15 @@ impl Names {
         Ok(Addresses { first, second })
     }
 
+    /// Whether DNS says that the node of this name has moved away from `ip`. The machines that nodes have left
+    /// still have their disks, and would form a second cluster.
+    fn has_left(&self, name: &Arc<str>, ip: IpAddr) -> bool {
+        let entries = self.entries.borrow();
+        let answer = entries[name].answer.iter().flatten().flatten();
+        let reachable = Vec::from_iter(answer.filter(|it| is_reachable(name, it)));
+        !reachable.is_empty() && !reachable.contains(&&ip)
+    }
+
     async fn own_by_dns(&self, name: &Arc<str>) -> anyhow::Result<IpAddr> {
         self.look_up(name, Duration::ZERO);
         let mut entries = self.entries.subscribe();
@@ -259,10 +270,13 @@ impl Names {
 }
 
 /// Debian's /etc/hosts gives a machine's own name a loopback address, which only `localhost` can mean (RFC 6761, 6.3).
-fn choose_own(name: &str, answer: &[IpAddr]) -> anyhow::Result<IpAddr> {
+fn is_reachable(name: &str, ip: &IpAddr) -> bool {
     let is_localhost = name.trim_end_matches('.').rsplit('.').next() == Some("localhost");
-    let is_reachable = |ip: &IpAddr| !ip.is_unspecified() && (is_localhost || !ip.is_loopback());
-    let reachable = Vec::from_iter(answer.iter().copied().filter(is_reachable));
+    !ip.is_unspecified() && (is_localhost || !ip.is_loopback())
+}
+
+fn choose_own(name: &str, answer: &[IpAddr]) -> anyhow::Result<IpAddr> {
+    let reachable = Vec::from_iter(answer.iter().copied().filter(|it| is_reachable(name, it)));
     let listed = Vec::from_iter(answer.iter().map(IpAddr::to_string)).join(" and ");
     match reachable.iter().find(|&&ip| is_local(ip)) {
         Some(&ip) => Ok(ip),
@@ -299,6 +313,16 @@ mod tests {
         let down = |_: &str| Err(io::Error::other("down"));
         let names = Names::with_resolver(folder.path(), Arc::new(down));
         assert_eq!(names.own(&listed).await.unwrap(), own);
+        // Bug 3110.
+        let moved = |_: &str| Ok(vec!["203.0.113.77".parse().unwrap()]);
+        let names = Names::with_resolver(folder.path(), Arc::new(moved));
+        tokio::time::pause();
+        names.look_up(&"n0.localhost".into(), Duration::ZERO);
+        while names.entries.borrow()["n0.localhost"].answer.is_none() {
+            std::thread::yield_now();
+        }
+        let refusal = names.own(&listed).await.unwrap_err().to_string();
+        assert!(refusal.contains("this machine does not have"), "{refusal}");
     }
 
     #[tokio::test]

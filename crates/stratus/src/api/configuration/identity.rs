@@ -54,7 +54,8 @@ impl Api {
         }
     }
 
-    /// Only its nodes and `[cluster]` are a silent cluster's own.
+    /// Only its nodes and `[cluster]` are a silent cluster's own. A change that leaves the text as it is
+    /// concerns the history, such as the tokens, and that is the speaking cluster's.
     pub(crate) async fn require_leave_to_change(
         &self,
         old: &Config,
@@ -63,7 +64,7 @@ impl Api {
         let rest = |it: &Config| config::with_cluster_of(it.text(), "");
         let is_silent =
             (self.handle.status().await?.map).is_some_and(|it| !it.cluster_mode.speaks());
-        match is_silent && rest(old) != rest(new) {
+        match is_silent && (old.text() == new.text() || rest(old) != rest(new)) {
             true => self.require_speaking().await,
             false => Ok(()),
         }

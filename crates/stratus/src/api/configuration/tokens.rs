@@ -143,6 +143,9 @@ impl Api {
     }
 }
 
+const SILENT: &str = "this cluster is silent, and cannot know which tokens the other has revoked; ask that \
+    one, or use admin.token or reader.token";
+
 impl NamedTokens for Api {
     fn holder<'a>(
         &'a self,
@@ -157,7 +160,11 @@ impl NamedTokens for Api {
             // A stranger's guess costs the cluster no read index.
             match self.holder_in(&self.handle.status().await?.settings, &hash) {
                 Some(_) if must_be_current => {
-                    Ok(self.holder_in(&self.view().await?.map.settings, &hash))
+                    let map = self.view().await?.map;
+                    match map.cluster_mode.speaks() {
+                        true => Ok(self.holder_in(&map.settings, &hash)),
+                        false => Err(Failure::unavailable(SILENT)),
+                    }
                 }
                 last_known => Ok(last_known),
             }

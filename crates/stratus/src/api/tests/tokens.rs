@@ -228,3 +228,21 @@ async fn bug_3123_a_shutdown_and_a_revocation_pass_a_tokens_queue() {
         "{statuses:?}"
     );
 }
+
+/// Bugs 3121 and 3122.
+#[tokio::test(start_paused = true)]
+async fn a_silent_cluster_neither_changes_nor_trusts_named_tokens() {
+    let mut bench = super::upgrade::offered(3).await;
+    let secret = add(&mut bench, "robot", Role::Admin).await;
+    assert_eq!(status(&mut bench, (0, &secret), "get /v1/audit").await, 200);
+    super::upgrade::release(&mut bench).await;
+    let another = json!({"name": "another", "role": Role::Read});
+    let mut statuses = vec![
+        with(&mut bench, ADMIN, "post /v1/tokens", another).await.0,
+        status(&mut bench, ADMIN, "delete /v1/tokens/robot").await,
+    ];
+    for line in ["get /v1/audit", "post /v1/cluster/stop", "get /metrics"] {
+        statuses.push(status(&mut bench, (0, &secret), line).await);
+    }
+    assert_eq!(statuses, [409, 409, 503, 503, 200]);
+}

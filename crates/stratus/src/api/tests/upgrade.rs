@@ -17,7 +17,7 @@ async fn step(bench: &mut Bench, step: ClusterModeStep) {
         .unwrap();
 }
 
-async fn offered(nodes: usize) -> Bench {
+pub(super) async fn offered(nodes: usize) -> Bench {
     let mut bench = Bench::running(nodes).await;
     let last_offer = bench.status(0).map.unwrap().last_offer;
     step(&mut bench, ClusterModeStep::Offer(last_offer)).await;
@@ -59,11 +59,11 @@ async fn an_offer_lasts_only_as_long_as_its_command() {
     );
 }
 
-async fn release(bench: &mut Bench) {
+pub(super) async fn release(bench: &mut Bench) {
     let pause = ClusterModeStep::Pause {
         round: 0,
         longest_ms: 1000,
-        settings_version: 1,
+        settings_version: bench.status(0).map.unwrap().settings_version,
     };
     step(bench, pause).await;
     step(bench, ClusterModeStep::Release(0)).await;

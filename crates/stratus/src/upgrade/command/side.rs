@@ -12,8 +12,8 @@ use crate::{
     upgrade::channel::{Client, addresses_of},
 };
 
-/// Earlier releases do not say whether their ROAs and costs are current.
-const OLDEST_PROTOCOL: u32 = 18;
+/// Earlier releases drop what they cannot read of the history, such as a pending rollback.
+const OLDEST_PROTOCOL: u32 = 19;
 
 /// Longer than a node waits for anything.
 const LONGEST_ANSWER: Duration = Duration::from_secs(20);
@@ -89,7 +89,7 @@ impl Side {
         }
         if status.protocol < OLDEST_PROTOCOL {
             return Err(self.blame(handover::refused(format!(
-                "its protocol {} is too old for this release; go by way of commit 4833e38c",
+                "its protocol {} is too old for this release; go by way of release 0.3.0, as its changelog says",
                 status.protocol
             ))));
         }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hand-over from release 0.2.0, which STRATUS_SECOND_BIN names, is refused with the way to go, and ends no session."""
+"""A hand-over from a release before 0.3.0, which STRATUS_SECOND_BIN names, is refused with the way to go, and ends no session."""
 
 import os
 import sys
@@ -17,7 +17,7 @@ def check(net):
     peer = net.peer("198.19.0.1", [speakers.V4])
     refusal = pair.hand_over()
     claims = {
-        f"it is not refused with the way to go: {refusal}": refusal and "by way of commit 4833e38c" in refusal[0],
+        f"it is not refused with the way to go: {refusal}": refusal and "by way of release 0.3.0" in refusal[0],
         "the session has ended": not peer.ended,
     }
     return [failure for failure, holds in claims.items() if not holds]
