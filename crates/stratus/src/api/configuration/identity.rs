@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cluster::{ClusterId, RETRY_AFTER};
 use config::{Config, OwnFile};
+use control::tokens::Tokens;
 use tracing::warn;
 
 use crate::api::{Api, Failure};
@@ -55,16 +56,20 @@ impl Api {
     }
 
     /// Only its nodes and `[cluster]` are a silent cluster's own. A change that leaves the text as it is
-    /// concerns the history, such as the tokens, and that is the speaking cluster's.
+    /// concerns the history, such as the tokens, and but for a confirmation that is the speaking cluster's.
     pub(crate) async fn require_leave_to_change(
         &self,
-        old: &Config,
+        running: &control::Running,
         new: &Config,
     ) -> Result<(), Failure> {
+        let (old, history) = (&*running.config, &running.history);
+        let may_confirm = || {
+            history.confirm_within_s.is_some() && history.tokens == Tokens::of(&running.settings)
+        };
         let rest = |it: &Config| config::with_cluster_of(it.text(), "");
         let is_silent =
             (self.handle.status().await?.map).is_some_and(|it| !it.cluster_mode.speaks());
-        match is_silent && (old.text() == new.text() || rest(old) != rest(new)) {
+        match is_silent && (old.text() == new.text() && !may_confirm() || rest(old) != rest(new)) {
             true => self.require_speaking().await,
             false => Ok(()),
         }

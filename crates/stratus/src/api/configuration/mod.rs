@@ -92,7 +92,7 @@ impl Api {
                 has_timed_out: true
             }
         ) {
-            self.require_leave_to_change(&old.config, new).await?;
+            self.require_leave_to_change(old, new).await?;
         }
         let adds = new.nodes.len() > old.config.nodes.len();
         if matches!(terms, Terms::Usual { .. }) || matches!(terms, Terms::Forced) && adds {

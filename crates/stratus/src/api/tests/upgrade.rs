@@ -79,6 +79,22 @@ async fn a_silent_cluster_confirms_no_change_although_its_own_text_has_it() {
     assert!(error(bench.serve(apply(bench.api(0), &file(1), None)).await).contains("silent"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_silent_cluster_can_try_and_confirm_a_change_of_its_own() {
+    let mut bench = offered(1).await;
+    release(&mut bench).await;
+    let text = file(1).replacen("[[node]]", "[[node]]\nthreads = 2", 1);
+    let tried = bench
+        .serve(apply(bench.api(0), &text, Some(60)))
+        .await
+        .unwrap();
+    let line = format!("post /v1/config/confirm?if_version={}", tried.version);
+    _ = bench
+        .serve(change(bench.api(0), &line, json!({})))
+        .await
+        .unwrap();
+}
+
 /// Bug 1126.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_long_waited_to_stop_stays_until_its_release_can_be_learned() {
