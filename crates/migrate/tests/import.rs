@@ -414,3 +414,20 @@ fn a_damaged_configuration_never_makes_it_panic() {
         }
     }
 }
+
+/// A known issue: see journal/bugs/import/bug-3193-partners-routes-are-dropped.md.
+#[test]
+#[should_panic = "bug 3193"]
+fn a_cluster_id_that_bird_checks_only_on_clients_sessions_is_listed() {
+    let session = |name: &str, host: u8, asn: u32, more: &str| {
+        format!(
+            "protocol bgp {name} {{ local 192.0.2.1 as 65000; neighbor 192.0.2.{host} as {asn}; {more}
+              ipv4 {{ import all; export all; }}; }}\n"
+        )
+    };
+    let text = "router id 192.0.2.1;\n".to_owned()
+        + &session("client", 2, 65000, "rr client; rr cluster id 192.0.2.9;")
+        + &session("partner", 3, 65000, "")
+        + &session("outside", 4, 64500, "");
+    assert!(!imported(&text).1.notes.is_empty(), "bug 3193");
+}
