@@ -30,6 +30,12 @@ It was not, in four cases, and KEEPALIVEs then waited behind up to 124 MB ([bug 
 | an invitation | the joiner's last steps | these need only the link and commits that do not wait for it; a joiner that hangs is taken out or dropped |
 | a new owner | the standbys' reports | each sends one when it sees the epoch, and the log drops a standby that does not run |
 
+## What the rule leaves
+
+- A record still grows with its offer's slices, by about 7 bytes for each, or by its length if it is at most 64 bytes. A slot queues only one such record while its link is full.
+- A slot whose joiner lags takes no offers, and their pins use room that other slots' tables then wait for.
+- A hand-over to another cluster puts each session's unacknowledged output into the shadow's journals, with its chunks. The longest pause bounds that wait, and the old cluster then resumes.
+
 ## Options
 
 - **Forget nothing** was the tester's trial. It confirmed the cause, and leaves the standby's memory without a bound.

@@ -10,6 +10,10 @@ And a joiner's orders took their turns among the copies of up to 64 slots, also 
 
 **Fix.** Commits wait for a joiner only when no order for it names a chunk that it lacks, and one that falls too far behind is dropped. A new owner cuts its tail to what all standbys hold. [The design](../../chunks-ahead.md).
 
-**Tests.** `returning_node_ends_sessions.py`, and the search in the simulator's `narrow_links.rs`.
+**Tests.** `returning_node_ends_sessions.py` passed three times of three: twice at 100 Mbit/s, where the tables outlast the run, and once at 200, with a longest silence of 1.25 s.
+The search in the simulator's `narrow_links.rs` fails if a joiner is sent no chunks ahead, and if a new owner sends its whole tail.
+
+**The waits of 5 to 7 s** that the tester could not explain are gone. A build that logs waits saw no commit take over 0.7 s at 100 Mbit/s, and no takeover over 0.25 s.
+Which change ended them was not established. Forgotten chunks ([bug 3020](bug-3020-forgotten-chunks.md)) and the slices of passes both fit.
 
 **Cost.** Half a round trip at a takeover, and one for each copy.

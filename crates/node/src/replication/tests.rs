@@ -6,7 +6,7 @@ use config::Config;
 use rib::{Chunk, SessionId, Slice, WeakChunk};
 
 use super::*;
-use crate::bus::Threads;
+use crate::bus::{Input, Message, Threads};
 use crate::messages::{EncodedOrder, Offer};
 use crate::sessions::session::tests::CONFIG;
 
@@ -44,7 +44,20 @@ impl End {
         self.stage.handle(message, &mut self.bus, self.now);
     }
 
+    /// Those that have been passed on to the sessions.
+    fn take_offers(&mut self) -> Vec<Offer> {
+        let envelopes = self.bus.handovers[0].envelopes.drain(..);
+        Vec::from_iter(envelopes.filter_map(|envelope| match envelope.message {
+            Message::Sessions(Input::Message(ToSessions::Offer(offer))) => Some(*offer),
+            _ => None,
+        }))
+    }
+
     fn offer_a_chunk(&mut self, number: u64) -> WeakChunk {
+        self.offer_a_chunk_to(SessionId(1), number)
+    }
+
+    fn offer_a_chunk_to(&mut self, session: SessionId, number: u64) -> WeakChunk {
         let chunk = Chunk::new(vec![0; CHUNK_BYTES].into());
         let (weak, start, end) = (chunk.downgrade(), 0, CHUNK_BYTES as u32);
         self.handle(ToReplication::Offer(Box::new(Offer {
@@ -52,7 +65,7 @@ impl End {
             is_for_slow_reader: false,
             slot: SLOT,
             epoch: self.view.slot(SLOT).epoch,
-            session: SessionId(1),
+            session,
             number,
             slices: vec![Slice { chunk, start, end }],
             adj_rib_out: None,
@@ -81,6 +94,45 @@ fn an_offer_that_waits_for_a_link_ends_with_its_want_its_session_or_its_epoch() 
     std::sync::Arc::make_mut(&mut a.view.map).slots[0].epoch = Epoch(2);
     a.stage.follow(&a.view, &mut a.bus, a.now);
     assert!(!third.is_alive());
+}
+
+/// Bug 3020.
+#[test]
+fn the_chunks_of_an_offer_stay_with_the_standby_until_its_record_comes_and_fit_its_share() {
+    const OFFERS: u64 = 20;
+    let (mut a, mut b) = (End::new("a"), End::new("b"));
+    a.view.budget.kept_chunks_bytes = 4 * CHUNK_BYTES;
+    a.stage.follow(&a.view, &mut a.bus, a.now);
+    (0..OFFERS).for_each(|session| _ = a.offer_a_chunk_to(SessionId(session), 1));
+    let mut recorded = Vec::new();
+    for _ in 0..OFFERS {
+        for _ in 0..OFFERS as usize * CHUNK_BYTES / mesh::FRAME_BYTES {
+            a.send_to(&mut b);
+            b.send_to(&mut a);
+        }
+        a.stage.tick(&mut a.bus, a.now);
+        a.send_to(&mut b);
+        assert!(b.stage.inboxes[&a.view.me].chunk_bytes() <= 5 * CHUNK_BYTES);
+        for offer in a.take_offers() {
+            let order = EncodedOrder {
+                slot: SLOT,
+                epoch: offer.epoch,
+                body: Bytes::from_static(b"an order"),
+                chunks: offer.chunks().cloned().collect(),
+            };
+            a.handle(ToReplication::Ship(Shipment {
+                to: b.view.me,
+                seen: a.view.map.version,
+                order,
+                ticket: None,
+                left_bytes: 0,
+                is_for_joiner: false,
+            }));
+            assert_eq!(a.stage.commit_queue_bytes(), 0);
+            recorded.push(offer.slices);
+        }
+    }
+    assert_eq!(recorded.len() as u64, OFFERS);
 }
 
 #[test]

@@ -176,7 +176,6 @@ fn search(fault: Fault) {
     assert!(all.is_empty(), "{all:#?}");
 }
 
-/// Bug 3020.
 #[test]
 fn tables_behind_narrow_links_hold_up_no_commit() {
     search(Fault::None);
