@@ -47,3 +47,18 @@ It was not, in four cases, and KEEPALIVEs then waited behind up to 124 MB ([bug 
 
 A takeover takes half a round trip more, unless the new owner has no tail and no pass. A copy takes one round trip more.
 When the chunks in use outgrow the standby's share, some cross more than once, as before, but outside the journals.
+
+`kestrel-kill` up to `return`, on 32 cores, in turns. Each cell has 1a59e251, and then that with this change alone. No run lost a session.
+The machine's host kept its processors waiting for 970 to 2,140 s a run in the first two turns, so only the third is a figure of speed.
+
+| | first turn | second | third |
+| --- | --- | --- | --- |
+| load, s | 10.5; 11.1 | 8.4; 9.8 | 4.3; 5.4 |
+| join, s | 6.6; 3.6 | 4.5; 5.1 | 1.8; 1.9 |
+| burst with a death: p50, ms | 2,191; 3,965 | 1,487; 4,878 | 16; 18 |
+| its p99, ms | 9,142; 6,423 | 4,489; 7,995 | 35; 38 |
+| its p99 around the fault, ms | 1,416; 6,496 | 1,442; 4,350 | 42; 39 |
+| takeover, s | 0.33; 0.54 | 0.35; 0.34 | 0.22; 0.14 |
+| settled after the return, s | 5.8; 4.7 | 6.8; 5.6 | 3.0; 3.0 |
+
+The load was slower in all three turns, and so was the starved burst's median in both. Neither was traced. `carrier` was cut off after 200 s with both programs, and gave no figure.
