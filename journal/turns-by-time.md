@@ -35,16 +35,29 @@ I2 does not rest on that: only the owner encodes, its standbys are sent the byte
 
 The search of every message now also runs with a clock that gains up to 2 ms at each reading (`tests/search/time.rs`). It found three ways in which our first draft never got on.
 
-- The moves of all a peer's ranges go together, and a refusal between two ranges repeated the first for good. Moves are therefore not refused.
-- `one_step` took a refusal for "too long", which would have cost the order of withdrawals. It now waits, with its pages in the cache. Once it gave up, it used each turn's time to try again, and the ordinary step never came.
+- The moves of all a peer's ranges go together, and a refusal between two ranges repeated the first for good. `moved_routes.rs` now keeps such a step from turn to turn.
+- `one_step` took a refusal for "too long", which would have cost the order of withdrawals. Our first remedy waited for some turns and gave up, and then used each turn's time to try again. The step now spans turns.
 - With no cache at all, a cut that was found in one turn is lost before the next. A real node always has megabytes of it, so that search has some too.
 
 `crates/rib/tests/long_turns.rs` draws groups, terms, sets, communities, paths, origins and families, and runs them at the real sizes against the real clock. It showed groups that each threw away 2 ms on a shared step that could not fit, so any such failure now lowers the limit.
 Its first 120 shapes pass, and their longest turn took 68 ms. Before the fix the first twelve passed too, and 11 of the next 48 failed, so the test runs 24.
 
+## The cost
+
+It was not measured at full size. These are runs of `many-policies --nodes 3 --threads 2 --clients 300 --prefixes 300000` on four cores, which its burst overloads. All passed.
+
+| program | load, s | burst's p99, s | burst's processor time, s |
+| --- | --- | --- | --- |
+| 1a59e251, as released | 2.4 to 2.5 | 0.5, 0.6, 1.5 | 30 to 33 |
+| a program from just before this change, without LTO | 2.4, 2.5, 3.3 | 4.4, 5.3, 6.9 | 39 to 43 |
+| with it, without LTO, five runs | 2.3 to 3.9 | 4.4 to 6.4 | 40 to 42 |
+| the same, with its clock stopped | 2.4, 3.0 | 5.2, 5.7 | 39, 43 |
+
+We first took the gap to the release for this change's cost. The other rows show that it is not. It is most likely the quicker build's, but a release build was not tried.
+
 ## What is left
 
 - The goal of 10 ms is not reached. A busy turn takes about 40 ms, as groups share a step only within one turn.
-- One route is never divided, nor are the moves of one batch.
+- One route is never divided.
 - Outside export, only applying the log and the sweeps of a turn ask the deadline. The other stages go by counts.
 - While moves come faster than a node can withdraw them, a second family's backlog waits.
