@@ -33,4 +33,7 @@ If the table has an alternative that some peer is not sent, or a stale path woul
 
 ## The cost
 
-A drain reads all Adj-RIBs-In at least twice more than it did. It errs towards listing: a shared next hop, or a prefix that comes during step 3, is listed although it may be safe.
+A drain reads all Adj-RIBs-In at least twice more than it did. With 300,000 prefixes from two sources and ten clients it took 11.8 s, against 4.7 s in 0.3.0 (medians of three, one after the other).
+That is rough: a compiler shared the three cores, and the new program was built without LTO.
+
+It errs towards listing: a shared next hop, or a prefix that comes during step 3, is listed although it may be safe.
