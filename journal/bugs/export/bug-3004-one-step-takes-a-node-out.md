@@ -12,7 +12,7 @@ The withdrawals of routes that have changed their position, and the routes that 
 | step | what is kept |
 | --- | --- |
 | changed pages | The encoded pages, and the index at which it began. Later pages are read as of that index, for which the low watermark waits. The peer is sent nothing else meanwhile. A step that is too long is not tried again under the same rules. |
-| moved routes | Its last index, so that the next turn asks the cache for the same parts. It can now be cut. |
+| moved routes | Its last index, and its parts. It can now be cut. At first the parts lay only in the cache, and the search found a peer that never caught up. |
 | routes ahead | [Each part has its own view](bug-3005-routes-ahead-close-reading-clients.md). |
 
 Nothing of the first two is sent until it is whole. So they are no state of the session, and a new owner begins again (I2).

@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, slice};
 
 use bgp::Family;
+use foldhash::quality::FixedState;
+use hashbrown::HashMap;
 use ids::LogIndex;
 
 use super::{
-    cache::Verdict,
+    cache::{Name, Verdict},
     pull::{Lane, Pull},
     source::Scope,
     steps::Work,
@@ -19,14 +21,22 @@ use crate::{
 /// A step has one move for so many bytes of the peer's share of memory, unless one batch of the log has more (I9).
 const SHARE_BYTES_PER_MOVE: usize = 128;
 
-/// By family and first index, the last index of the steps that have outlasted a turn, and whether any peer has asked since the last trim.
-/// Their parts are in the cache, and would be of no use if the next try took further moves.
+/// The steps that have outlasted a turn, by family and first index.
 #[derive(Default)]
-pub(super) struct UnfinishedMoves(BTreeMap<(Family, LogIndex), (LogIndex, bool)>);
+pub(super) struct UnfinishedMoves(BTreeMap<(Family, LogIndex), Unfinished>);
+
+struct Unfinished {
+    /// Its parts would be of no use if the next try took further moves.
+    until: LogIndex,
+    /// For any peer. The cache might drop the first before the last is done.
+    parts: HashMap<Name, Verdict, FixedState>,
+    /// Since the last trim.
+    is_used: bool,
+}
 
 impl UnfinishedMoves {
     pub(super) fn trim(&mut self) {
-        self.0.retain(|_, (_, is_used)| std::mem::take(is_used));
+        self.0.retain(|_, it| std::mem::take(&mut it.is_used));
     }
 }
 
@@ -49,20 +59,27 @@ impl Pull<'_> {
             {
                 return false;
             }
-            let key = (lane.adj_rib_out.family, after);
-            let unfinished = self.steps.unfinished_moves.0.get_mut(&key);
-            let until = unfinished.map_or(until, |(until, is_used)| {
-                *is_used = true;
-                *until
-            });
             self.tally.is_cut_short |= !self.steps.may_spend(Work::Urgent);
+            let key = (lane.adj_rib_out.family, after);
             if !self.steps.may_spend(Work::Urgent) {
+                (self.steps.unfinished_moves.0.entry(key)).and_modify(|it| it.is_used = true);
                 return false;
             }
+            let earlier = self.steps.unfinished_moves.0.remove(&key);
+            let was_begun = earlier.is_some();
+            let mut step = earlier.unwrap_or_else(|| Unfinished {
+                until,
+                parts: HashMap::default(),
+                is_used: true,
+            });
             self.note_scan(lane, Span::ALL);
             // One index says how far this has come in all ranges, so they are all dealt with or none.
-            let Some(parcels) = self.encode_moves(lane, after, until) else {
-                self.steps.unfinished_moves.0.insert(key, (until, true));
+            let (parcels, until) = (self.encode_moves(lane, after, &mut step), step.until);
+            if was_begun || parcels.is_none() {
+                step.is_used = true;
+                self.steps.unfinished_moves.0.insert(key, step);
+            }
+            let Some(parcels) = parcels else {
                 self.tally.is_cut_short = true;
                 return false;
             };
@@ -77,9 +94,9 @@ impl Pull<'_> {
         &mut self,
         lane: &Lane<'_>,
         after: LogIndex,
-        until: LogIndex,
+        Unfinished { until, parts, .. }: &mut Unfinished,
     ) -> Option<Vec<Verdict>> {
-        let mut parcels = Vec::new();
+        let (until, mut parcels) = (*until, Vec::new());
         let ranges = &lane.adj_rib_out.ranges;
         let ahead = (ranges.parts_ahead()).map(|part| (part, Some(ranges.positions_ahead())));
         let each = ranges.within(Span::ALL).map(|range| (range, None));
@@ -94,8 +111,10 @@ impl Pull<'_> {
                 if let Some(positions) = only {
                     step = step.of_only(positions);
                 }
-                let cached = self.steps.cached(&step);
-                match cached.or_else(|| self.steps.encode(&step, Work::Urgent))? {
+                let known = (parts.get(&step.name).cloned()).or_else(|| self.steps.cached(&step));
+                let verdict = known.or_else(|| self.steps.encode(&step, Work::Urgent))?;
+                parts.insert(step.name, verdict.clone());
+                match verdict {
                     Verdict::Cut(at) => span.end = at,
                     parcel @ Verdict::Send(_) => {
                         parcels.push(parcel);
