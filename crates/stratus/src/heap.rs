@@ -8,6 +8,9 @@
 //!
 //! Each thread has pages of its own, which only it can give back, and a block that another thread has
 //! freed keeps its page until then. Near the memory budget, the workers are asked to do that too.
+//!
+//! The allocator's page for blocks of middling size is 512 KiB, and one block in use keeps all of it resident.
+//! Near the budget, each such block therefore gives its own part back as it is freed.
 
 use std::{
     fs::File,
@@ -20,6 +23,8 @@ use std::{
 
 use mimalloc::sys::mi_option_purge_delay;
 use node::observe::Stats;
+
+use crate::sys::Heap;
 
 /// How often the size is read while it changes, and while it does not.
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,6 +39,14 @@ const THRIFT: Duration = Duration::from_secs(1);
 /// That saves a few MiB however big the process is, and its price in page faults grows with the
 /// work. So only a process below this size does it, and one near its budget.
 const SMALL_KIB: u64 = 160 << 10;
+
+/// Freed blocks are discarded once the budget has only this much left, or only its slack of an eighth. A hole
+/// cannot be given back later, so that begins well before a small budget is reached. It is not always on, as
+/// it costs up to a tenth of a busy worker's time, for some 10 MiB (bug 2682).
+const TIGHT_KIB: u64 = 128 << 10;
+/// Freed blocks are discarded for this long after the process was near its budget. What had filled
+/// it is freed meanwhile, and would leave holes that the next burst's blocks may not fit.
+const AFTERMATH: Duration = Duration::from_secs(60);
 
 /// The process is at rest when its size has not changed for this long.
 const REST: Duration = Duration::from_secs(5);
@@ -101,6 +114,7 @@ fn watch(usual_delay: std::ffi::c_long) -> io::Result<std::convert::Infallible> 
     let status = File::open("/proc/self/status")?;
     let (mut allowed_kib, mut last_kib) = (0, 0);
     let (mut thrifty_until, mut changed_at) = (None, Instant::now());
+    let mut tight_at = None;
     loop {
         let kib = resident_kib(&status)?;
         RESIDENT_KIB.store(kib, Ordering::Relaxed);
@@ -110,10 +124,15 @@ fn watch(usual_delay: std::ffi::c_long) -> io::Result<std::convert::Infallible> 
             changed_at = Instant::now();
             mimalloc::collect(true);
         }
-        let is_short = kib > BUDGET_KIB.load(Ordering::Relaxed) / 4 * 3;
-        if kib > allowed_kib || (is_short && kib > last_kib) {
+        let budget_kib = BUDGET_KIB.load(Ordering::Relaxed);
+        let is_short = kib > budget_kib / 4 * 3;
+        let is_tight = kib + TIGHT_KIB.max(budget_kib / 8) > budget_kib;
+        tight_at = is_tight.then(Instant::now).or(tight_at);
+        Heap::set_discarding(tight_at.is_some_and(|at| at.elapsed() < AFTERMATH));
+        let is_near = is_short || is_tight;
+        if kib > allowed_kib || (is_near && kib > last_kib) {
             REQUESTS.fetch_add(u64::from(is_short), Ordering::Relaxed);
-            thrifty_until = (kib < SMALL_KIB || is_short).then(|| Instant::now() + THRIFT);
+            thrifty_until = (kib < SMALL_KIB || is_near).then(|| Instant::now() + THRIFT);
             let delay = thrifty_until.map_or(usual_delay, |_| 0);
             mimalloc::option_set(mi_option_purge_delay, delay);
             mimalloc::collect(true);

@@ -2,14 +2,19 @@
 #![allow(unsafe_code)]
 
 use std::{
+    alloc::{GlobalAlloc, Layout},
     io::{self, IoSlice},
     mem,
     net::IpAddr,
     num::NonZeroU32,
+    ops::RangeInclusive,
     os::fd::{AsRawFd, RawFd},
     ptr,
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
+
+use mimalloc::MiMalloc;
 
 /// The most frames that one system call moves.
 pub(crate) const BATCH: usize = 64;
@@ -74,6 +79,90 @@ pub(crate) fn memory_bytes() -> io::Result<usize> {
     // SAFETY: the pointer is to a local that outlives the call.
     check(unsafe { libc::sysinfo(&mut info) })?;
     Ok((info.totalram as usize).saturating_mul(info.mem_unit as usize))
+}
+
+/// The allocator, which can be told to give the kernel the pages of each block that is freed.
+pub(crate) struct Heap;
+
+static IS_DISCARDING: AtomicBool = AtomicBool::new(false);
+
+/// A smaller block has no page to itself, and the allocator gives back the pages of a larger one.
+const DISCARDED_BYTES: RangeInclusive<usize> = 8 << 10..=80 << 10;
+
+impl Heap {
+    /// While that is on, such a block costs a system call when it is freed, and page faults when it is used again.
+    pub(crate) fn set_discarding(is_on: bool) {
+        IS_DISCARDING.store(is_on, Ordering::Relaxed);
+    }
+
+    #[inline]
+    fn discards(layout: Layout) -> bool {
+        DISCARDED_BYTES.contains(&layout.size()) && IS_DISCARDING.load(Ordering::Relaxed)
+    }
+}
+
+// SAFETY: every block comes from the one allocator, and goes back to it.
+unsafe impl GlobalAlloc for Heap {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are the ones that are needed.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as above, and the block is the caller's until the second call.
+        unsafe {
+            if Heap::discards(layout) {
+                discard(block, layout.size());
+            }
+            MiMalloc.dealloc(block, layout)
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: as above, and those promises make the new layout valid.
+        unsafe {
+            if !Heap::discards(layout) {
+                return MiMalloc.realloc(block, layout, size);
+            }
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                ptr::copy_nonoverlapping(block, new, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
+
+/// Frees the pages that lie wholly inside a block, but for the first, to which the allocator writes.
+///
+/// # Safety
+/// The caller must own the block, and need none of its bytes.
+#[cold]
+unsafe fn discard(block: *mut u8, bytes: usize) {
+    // SAFETY: it takes no pointer.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let start = (block.addr() + 1).next_multiple_of(page_bytes);
+    let end = (block.addr() + bytes) / page_bytes * page_bytes;
+    if start < end {
+        // SAFETY: the range is inside the block, which stays mapped. A failure only leaves it resident.
+        unsafe {
+            libc::madvise(
+                block.with_addr(start).cast(),
+                end - start,
+                libc::MADV_DONTNEED,
+            )
+        };
+    }
 }
 
 /// Sets a socket option whose value is plain data.
@@ -300,4 +389,52 @@ pub(crate) fn send_many<'a>(
     }
     // SAFETY: `IoSlice` has the layout of `iovec`, the parts outlive the call, and are only read.
     check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })
+}
+
+/// Bug 2682.
+#[test]
+fn a_discarded_block_loses_its_whole_pages_and_its_neighbours_lose_nothing() {
+    for (start, bytes) in [
+        (0, 8 << 10),
+        (4095, 8 << 10),
+        (4096, 17_424),
+        (77, 80 << 10),
+    ] {
+        let mut all = vec![1u8; 256 << 10];
+        // SAFETY: the block is part of the list, for which any bytes are valid.
+        unsafe { discard(all.as_mut_ptr().add(start), bytes) };
+        let mut outside = all[..=start].iter().chain(&all[start + bytes..]);
+        assert!(outside.all(|&byte| byte == 1));
+    }
+    let mut block = vec![1u8; 256 << 10];
+    // SAFETY: as above.
+    unsafe { discard(block.as_mut_ptr(), block.len()) };
+    assert_eq!(block[128 << 10], 0);
+}
+
+#[test]
+fn a_freed_block_leaves_memory_and_a_list_keeps_its_items_as_it_moves() {
+    // Its neighbours keep the allocator's page in use.
+    let stays_resident = |is_discarding| {
+        Heap::set_discarding(is_discarding);
+        let [before, freed, after] = [1u8; 3].map(|byte| vec![byte; 72 << 10]);
+        let inside = std::hint::black_box(&freed).as_ptr().addr() + (4 << 10);
+        // SAFETY: it takes no pointer.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        let (page, mut state) = (inside.next_multiple_of(page_bytes), 0);
+        drop(freed);
+        // SAFETY: the kernel only looks the one page up, and writes one byte.
+        check(unsafe { libc::mincore(ptr::without_provenance_mut(page), 1, &mut state) }).unwrap();
+        std::hint::black_box([before, after]);
+        state & 1 == 1
+    };
+    assert_eq!([false, true].map(stays_resident), [true, false]);
+    let mut list = Vec::new();
+    (0..50_000u32).for_each(|number| list.push(number));
+    for len in [15_000, 5000, 100] {
+        list.truncate(len as usize);
+        list.shrink_to_fit();
+        assert!(list.iter().copied().eq(0..len));
+    }
+    Heap::set_discarding(false);
 }

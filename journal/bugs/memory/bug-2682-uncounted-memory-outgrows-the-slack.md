@@ -1,7 +1,7 @@
 # Bug 2682: what no share counts takes a node past a small budget
 
 **Open.** It breaks P6's bound on memory by up to 11%, with a budget of 320 MiB and route memory nearly full. No session ended and no route was wrong.
-One of its causes is mended, which held 9 to 21 MiB. The audit's `all-at-once` can still pass the budget.
+Two of its causes are lessened: empty queues, which held 9 to 21 MiB, and [the allocator's holes](#the-second-attempt), by about 10. The audit's `all-at-once` can still pass the budget.
 
 **Who found it.** [The outside check](../../check-of-0.3.md), at f786a859.
 
@@ -36,9 +36,9 @@ After the attack such pages came to 72 MiB, for about 20 in use. Which burst wid
 - That the audit's 338 rests on holes. The next attack begins while lagging clients still hold the growers' withdrawn routes. In one run those old values took 107 MiB, and two nodes were then stopped.
 - That the allocator's pages can be visited while the node runs. Nodes died of that trace.
 
-## Two changes, of which one was kept
+## The first attempt
 
-The first needs `unsafe` code on every free, had no second reader and did not mend the audit, so it is [a patch](../../../experiments/discard-freed-blocks.patch). The second was not run by itself.
+The first needs `unsafe` code on every free, had no second reader and did not mend the audit, so it was left out at first. The second was not run by itself.
 Neither change acts until the process has had three quarters of its budget, and no share has changed.
 
 - **A freed block of 8 to 80 KiB gives its pages to the kernel** (`Heap` in `stratus/sys.rs`). That goes on for a minute after the process has shrunk, as the routes of an attack are freed only then.
@@ -59,6 +59,43 @@ the growth attack alone took 353. A second run with the fix was too starved to r
 
 **Cost.** Near the budget, each such block costs a system call and up to 19 page faults. That was not timed. Far below the budget, a free costs one more comparison.
 
+## The second attempt
+
+mimalloc has a heap profiler of its own, which needs no patch: `MIMALLOC_PROFILE=FILE MIMALLOC_PROFILE_TIME_INTERVAL=20`, and then `go tool pprof -raw`. Its sample rate is in bytes.
+In the case, a node of 1a59e251 had about 277 MiB and counted about 170. The profile and the kernel gave:
+
+| | MiB |
+| --- | --- |
+| blocks in use | 183 |
+| of those, the cluster log's messages and the packet buffers, which only the base covers | 11 and 8 |
+| the program's pages | 39 |
+| the rest: holes, the allocator's own data, and stacks | about 55 |
+
+So no large structure escapes the count there. The base of 64 MiB is spent before any hole, and the holes and the links then need more than the slack.
+
+**Change.** Freed blocks of 8 to 80 KiB now give their pages back, as in the first attempt. That begins once the budget has 128 MiB left, or an eighth if that is more, and no longer at three quarters.
+A small budget so begins sooner and a large one later. From the same mark on, a growing process keeps no freed page. No share has changed, so no capacity is lost.
+
+Single runs in turns, with all nodes and peers on four cores. Only 1a59e251 was built with LTO, and "before" is the same tree as "after" without this change.
+
+| peak, MiB | 1a59e251 | before | after |
+| --- | --- | --- | --- |
+| the case, with four threads a node (budget 320, `VmHWM`) | 311 | | 292 |
+| `all-at-once: growth` (budget 320) | 313 | 290 | 313 with the profiler, 292 with `perf`, 284 |
+| in that, the mean of what is not counted, while the node had over 240 | 135 | 114 | 114, 106, 103 |
+| `named-tombstones`, with four threads a node (budget 256) | 133 | | 122 |
+
+**No run passed its budget, not even with 1a59e251,** so these show a margin and no fix. Like with like, the gain is about 10 MiB. The other attacks of `all-at-once` were not run.
+
+**Cost.** In the growth attack, the workers spent 7% of all samples on page faults and 3% in `madvise`. How much of that they did before was not measured.
+The two runs with the profiler and with `perf` missed the audit's minute for the cluster to settle, as starved runs have before (bug 497). The plain run met it, and its attack took 71 s against 72.
+
+**Weighed, and not built,** as no run could have shown that it helps:
+
+- To shed stalled peers' old values by the resident size. They took about 70 MiB in the case. But shedding sends needless UPDATEs, which P1 forbids after a death.
+- To pause growth by the resident size alone. Holes do not go while peers wait, so that wait need not end.
+- To space a paused peer's trickle by its hold time. It is reckoned for 9 s, and the case has 90, so growth during a pause could be ten times slower. This is the next thing to try.
+
 ## What is left
 
 - Old values may take a node past its budget while clients keep reading, as [the manual](../../../docs/configuration.md#slow-clients) says. The audit allows no such overdraft. That is bug 497.
@@ -73,4 +110,4 @@ the growth attack alone took 353. A second run with the fix was too starved to r
 
 A base of about 96 MiB instead of 64 may help, with a larger least budget. Until then, leave a small budget a fifth more of the machine than it names.
 
-**Tests.** `paused_growers_pass_the_budget.py` and `make audit PARTS=all-at-once` may fail.
+**Tests.** `paused_growers_pass_the_budget.py` and `make audit PARTS=all-at-once` may fail. Two tests in `stratus/sys.rs` cover the discarding.
