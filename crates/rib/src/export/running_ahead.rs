@@ -187,9 +187,10 @@ impl Pull<'_> {
     ) -> Sent {
         let (past, mut sent) = (self.past(lane, view), Sent::default());
         // Under other rules it walks every page that has one of them, and no other peer's small change may wait for that.
-        let work = match past.scope {
-            Scope::Changed => Work::Urgent,
-            _ => Work::Bulk,
+        // What overtakes a first table is itself a small change.
+        let work = match past.scope == Scope::Changed || view.is_empty() {
+            true => Work::Urgent,
+            false => Work::Bulk,
         };
         'positions: while let rest @ &[first, ..] = &positions[sent.count..] {
             let all = Span::new(first, rest[rest.len() - 1] + 1);
