@@ -17,6 +17,23 @@ The price: in a burst, a route that never rests keeps a hidden withdrawal back f
 **Its gain in latency is not established.** In the one pair of runs of `kestrel-sites` with all clients, p50 and p99 were 199 and 900 ms with it, and 322 and 1,270 without. That host withheld three processors.
 Three pairs on a starved machine took seconds either way.
 
+## Barriers that queue
+
+`a_flood_of_input_holds_up_no_ack_of_its_own_slot` began to fail in one timing. Its bystander changes one route as fast as it gets ACKs.
+Behind the flood a barrier took up to 90 ms, the route missed three, and the bystander got an ACK pause. That lasted two barriers, or 164 ms, and the commit came on top.
+
+The first guesses were the new bounds on receive windows, the token bucket, and chunks that go ahead. But the input was held by the pause, under rules that 0.3.0 has too.
+Pauses came in the timings that passed as well, and were only shorter. Which change moved the timing, and whether one made barriers slower, was not traced.
+
+A pause costs as much more as barriers are longer, and only the churn of other routes earned tries. Now each 8 ms by which a recent barrier has outlasted the round trip earns one too, up to the same second in all.
+
+| | before | after |
+| --- | --- | --- |
+| ACK pauses in the story's own timings | 8 in 4 runs | 0 in 12 |
+| runs with an ACK later than 200 ms, of 120 | 2 | 0 |
+
+**The cost.** While barriers queue, a route that never rests is confirmed or withdrawn up to about a second later, as in a burst. Its peer still gets a pause in the end, which is as long as before.
+
 ## Figures
 
 All are on 32 vCPUs with fresh seeds, and are single runs unless a range is given. Only `kestrel-talking` had the whole table and a quiet host, with bursts of 3 s and one death.

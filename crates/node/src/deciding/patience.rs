@@ -4,8 +4,9 @@
 //! some route is always missing a few barriers by chance, and would soon meet a quiet one by chance too.
 //! So the more other routes are changing, the longer each must try by itself (journal/burst-latency.md).
 //! Between sites a barrier is long, and so is quiet far more seldom (journal/far-bursts.md). The same goes for a busy cluster.
+//! An ACK pause lasts two or three barriers. So while those queue behind a flood it costs more, and is put off for longer.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// So many recent changes of routes that do not flap, in the whole cluster, earn one barrier: 150 a second.
 const CHANGES_PER_BARRIER: u64 = 50;
@@ -16,16 +17,20 @@ const MOST_SPANS: u64 = 3;
 /// Each so much of the round trip between the nodes gives a route its tries once, up to so many times.
 const NEAR: Duration = Duration::from_millis(4);
 const MOST_STRETCH: u8 = 5;
-/// In heavy churn, so does each so much of a barrier's length.
+/// In heavy churn, so does each so much of a barrier's length. Each so much that it has queued earns one barrier.
 const SHORT_BARRIER: Duration = Duration::from_millis(8);
 /// The time that the counts are of.
 const RECENT: Duration = Duration::from_millis(350);
 
-/// Both counts fade, so that they are of the last third of a second.
+/// The measures fade, so that they are of the last third of a second.
 #[derive(Default)]
 pub(super) struct Patience {
     changes: u64,
     barriers: u64,
+    /// When the last barrier began.
+    begun_at: Option<Instant>,
+    /// The most by which a barrier has outlasted the round trip between the nodes.
+    queue: Duration,
 }
 
 impl Patience {
@@ -33,6 +38,16 @@ impl Patience {
     pub(super) fn count_changes(&mut self, routes: u64, nodes: usize) {
         let enough = 2 * CHANGES_PER_BARRIER * MOST_BARRIERS;
         self.changes = (self.changes + routes * nodes as u64).min(enough);
+    }
+
+    pub(super) fn begin_barrier(&mut self, now: Instant) {
+        self.begun_at = Some(now);
+    }
+
+    /// That barrier is still running. What took longer than is recent was a fault, and no queue.
+    pub(super) fn time_barrier(&mut self, distance: Duration, now: Instant) {
+        let length = now.saturating_duration_since(self.begun_at.unwrap_or(now));
+        self.queue = self.queue.max(length.saturating_sub(distance).min(RECENT));
     }
 
     pub(super) fn count_barrier(&mut self) {
@@ -43,6 +58,7 @@ impl Patience {
     pub(super) fn fade(&mut self) {
         self.changes = self.changes * 3 / 4;
         self.barriers = self.barriers * 3 / 4;
+        self.queue = self.queue * 3 / 4;
     }
 
     /// How many times as many barriers and fallbacks a route gets as in one room with short barriers.
@@ -57,7 +73,10 @@ impl Patience {
 
     pub(super) fn barriers(&self) -> u8 {
         let most = MOST_BARRIERS.min(MOST_SPANS * self.barriers);
-        (self.changes / CHANGES_PER_BARRIER).min(most) as u8
+        let for_queue = self.queue.div_duration_f64(SHORT_BARRIER) as u64;
+        (self.changes / CHANGES_PER_BARRIER)
+            .max(for_queue)
+            .min(most) as u8
     }
 }
 
@@ -90,6 +109,19 @@ mod tests {
                 patience.stretch(Duration::ZERO)
             });
         assert_eq!(stretches, [1, 3, 5, 1, 1]);
+    }
+
+    #[test]
+    fn barriers_that_queue_earn_tries_without_any_churn_and_far_ones_do_not() {
+        for (length_ms, distance_ms, tries) in [(5, 0, 0), (50, 0, 6), (50, 45, 0), (5000, 0, 9)] {
+            let (mut patience, start) = (Patience::default(), Instant::now());
+            let [length, distance] = [length_ms, distance_ms].map(Duration::from_millis);
+            (0..3).for_each(|_| patience.count_barrier());
+            patience.begin_barrier(start);
+            patience.time_barrier(distance, start + length);
+            assert_eq!(patience.barriers(), tries, "{length_ms} ms");
+            assert_eq!(after(&mut patience, 0, 25), 0);
+        }
     }
 
     #[test]
