@@ -13,10 +13,16 @@ Each node's accepted, last and former metric for each prefix is in pages of the 
 | situation | what looks the same | rule |
 | --- | --- | --- |
 | One node's metric rises | its adjacency has broken | It counts only beside another node's rise. |
-| All metrics but one rise | that daemon is dead, or that node has a path of its own | That node is taken to have risen by as much as the others' lowest, until it changes or they fall back. |
-| One node's metric falls | it has a new link, or a wrong file | It counts after 10 s, and only while it is shown. |
-| The same in a prefix's first 30 s, or after the others' fall | the IGP is converging | It counts after 10 s, and stays. |
+| All metrics but one rise | that daemon is dead, or that node has a path of its own | The lowest counts, so that node is believed. |
+| One node's metric falls | it has a new link, or a wrong file | It counts after 10 s, and stays. |
 | One node's route has no `rtt` | nothing | Only the kind of metric that half of the nodes have counts. |
+
+A node that has left the configuration has no metrics ([3401](bugs/igp/bug-3401-removed-node-keeps-its-cost.md)).
+
+Two rules were built and deleted, as each guessed at a fault and so was wrong in plain use:
+
+- **A node that alone misses a rise is taken to follow.** With three nodes, that is any change that two of them see ([3402](bugs/igp/bug-3402-cost-rises-above-the-nearest-node.md)).
+- **One node's fall counts only while it is shown.** The failure of a link that had come up late then moved best paths ([3403](bugs/igp/bug-3403-late-link-lets-one-node-move-paths.md)).
 
 Options that were thought through, and not built:
 
@@ -24,13 +30,12 @@ Options that were thought through, and not built:
 - **Leave a stale node out.** The metrics 0, 41, 41 after 0, 40, 40 would cost 41, and not 1.
 - **The median of the nodes' changes.** It needs no timer, but drifts from the lowest metric for good.
 - **One node's fall never counts.** A repaired link would leave a cost too high for good.
-- **One node's fall stays once it has lasted.** A repaired wrong file would leave it too low for good.
 
-What remains, as the tables cannot tell the situations apart: a node with a path of its own has a cost above its metric while all others have risen, a wrong low metric that lasts 10 s moves best paths until it is repaired, and so does the failure of a link that only one node has gained later.
+What remains, as the tables cannot tell the situations apart: a rise that a crashed daemon has missed, and the repair of a wrong low metric that has lasted 10 s, look like one node's broken link. The cost stays too low until a second node shows a rise. In 0.3.0 a new writer ended that too, which was bug 3162.
 
 ## The reads
 
-A route in a dump is real, so new routes and metrics count at once. Only a loss needs two equal reads. That alone fails in two ways: a daemon may pause in the middle of its table, and with one flapping prefix no two reads are ever equal. So a change of over 100 routes, a flapping table and a new writer's first reads wait until the table's size has stayed within its earlier range for eight reads, and then only what all of those lacked is lost. Until then the log stands in for the node, so the writer needs no earlier table.
+A route in a dump is real, so new routes and metrics count at once. Only a loss needs two equal reads. That alone fails in two ways: a daemon may pause in the middle of its table, and with one flapping prefix no two reads are ever equal. So after a change of over 100 routes within eight reads, and after a new writer's first read, a loss waits for eight reads without such a change. A prefix that eight reads in a row have lacked is lost although no two were equal, and growth does not excuse one that the table has just had ([3400](bugs/igp/bug-3400-growing-table-hides-a-dead-pe.md)). Until then the log stands in for the node, so the writer needs no earlier table.
 
 The seeded search found three mistakes in the first version:
 

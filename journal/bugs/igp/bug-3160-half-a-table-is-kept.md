@@ -8,7 +8,7 @@
 
 **The cause.** BIRD deletes its routes one by one. Any table that was not empty counted as whole, and the last such read was what stayed.
 
-**The fix.** A loss counts only once the table has stopped shrinking or growing. After an outage, or with routes on under half of the nodes, the loss of over a third of the prefixes is doubted for 25 s. One table does not decide while most nodes are late with theirs. [The design](../../kernel-costs.md) has the details.
+**The fix.** A loss counts only once the table has stopped shrinking or growing fast. After an outage, or with routes on under half of the nodes, the loss of over a third of the prefixes is doubted for 25 s. One table does not decide while most nodes are late with theirs. [The design](../../kernel-costs.md) has the details.
 
 **The tests.** `half_tables_and_interrupted_dumps_lose_no_next_hop`, `bug_3160_the_first_routes_after_an_outage_are_not_the_igp_for_a_while` and `kernel_costs_freeze_half_a_table.py`.
 

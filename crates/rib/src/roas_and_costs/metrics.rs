@@ -24,17 +24,13 @@ pub struct NodeMetric {
     pub shown_since: u64,
     /// The one before its recent changes.
     pub former: u32,
-    /// The others' lowest before a rise that only this node has not shown.
-    pub missed_from: Option<u32>,
-    /// Other nodes have shown a fall to below its metric, and it has yet to follow.
-    pub has_missed_fall: bool,
+    /// It has shown none yet, and is taken to have given the saved cost.
+    pub is_assumed: bool,
 }
 
 /// Those of one prefix that is reached.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixMetrics {
-    /// In seconds since 1970.
-    pub reached_since: u64,
     /// Of the nodes that have shown any.
     pub nodes: Vec<NodeMetric>,
 }

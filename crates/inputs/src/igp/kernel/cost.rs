@@ -3,8 +3,7 @@
 //! It is the lowest metric, but one node is outvoted:
 //!
 //! - its rise may be a broken adjacency, and counts only beside another node's;
-//! - its fall may be a wrong configuration, and counts only once it has lasted, and while it does;
-//! - its metric may be that of a dead daemon, so it rises with the others' if they all do.
+//! - its fall may be a wrong configuration, and counts only once it has lasted.
 
 use ids::NodeId;
 use rib::roas_and_costs::{NO_ROUTE, NodeMetric, PrefixMetrics};
@@ -33,15 +32,12 @@ impl Round<'_> {
         for &node in nodes.iter().filter(|_| saved < nearest) {
             if all.iter().all(|metric| metric.node != node) {
                 all.push(NodeMetric {
-                    missed_from: Some(nearest),
+                    is_assumed: true,
                     ..self.first(node, saved)
                 });
             }
         }
-        PrefixMetrics {
-            reached_since: self.now_s,
-            nodes: all,
-        }
+        PrefixMetrics { nodes: all }
     }
 
     fn first(&self, node: NodeId, metric: u32) -> NodeMetric {
@@ -51,8 +47,7 @@ impl Round<'_> {
             shown: metric,
             shown_since: self.now_s,
             former: metric,
-            missed_from: None,
-            has_missed_fall: false,
+            is_assumed: false,
         }
     }
 
@@ -61,7 +56,7 @@ impl Round<'_> {
         let nodes = &mut metrics.nodes;
         self.note_changes(nodes);
         self.accept_rises(nodes);
-        self.accept_falls(nodes, metrics.reached_since + CONVERGENCE_S);
+        self.accept_falls(nodes);
         // A change that every node has shown is over, and no witness for the next one.
         let present = self.metrics.len();
         if self
@@ -71,18 +66,7 @@ impl Round<'_> {
         {
             nodes.iter_mut().for_each(|node| node.former = node.shown);
         }
-        let following = nodes.iter().filter(|node| node.missed_from.is_none());
-        let others = lowest(following.map(|node| self.counted(node)));
-        for node in nodes.iter_mut() {
-            if self.is_present(node) {
-                node.missed_from.take_if(|from| others <= *from);
-            }
-        }
-        lowest(nodes.iter().map(|node| {
-            let missed = node.missed_from.map(|from| others.saturating_sub(from));
-            self.counted(node).saturating_add(missed.unwrap_or(0))
-        }))
-        .min(NO_ROUTE - 1)
+        lowest(nodes.iter().map(|node| node.accepted)).min(NO_ROUTE - 1)
     }
 
     fn note_changes(&self, nodes: &mut Vec<NodeMetric>) {
@@ -91,17 +75,11 @@ impl Round<'_> {
                 nodes.push(self.first(id, metric));
                 continue;
             };
-            if node.shown == metric {
+            if node.shown == metric && !node.is_assumed {
                 continue;
             }
-            if node.accepted == NO_ROUTE {
+            if node.accepted == NO_ROUTE || node.is_assumed {
                 *node = self.first(id, metric);
-                continue;
-            }
-            if node.missed_from.is_some() {
-                // It has caught up with the others, so their change is over.
-                *node = self.first(id, metric);
-                nodes.iter_mut().for_each(|node| node.former = node.shown);
                 continue;
             }
             if !self.is_recent(node) {
@@ -126,39 +104,14 @@ impl Round<'_> {
         for node in nodes.iter_mut() {
             node.accepted = node.accepted.max(node.shown);
         }
-        let rising = nodes.iter().filter(|node| self.has_risen(node));
-        let from = lowest(rising.map(|node| node.former));
-        if risen >= 2
-            && risen + 1 == self.metrics.len()
-            && let Some(last) = nodes.iter_mut().find(|node| !self.has_risen(node))
-            && last.shown != NO_ROUTE
-            && (last.shown == last.former || !self.is_recent(last))
-        {
-            last.missed_from.get_or_insert(from);
-        }
     }
 
-    /// Until `converged_s`, the prefix's links are coming up one after another.
-    fn accept_falls(&self, nodes: &mut [NodeMetric], converged_s: u64) {
+    fn accept_falls(&self, nodes: &mut [NodeMetric]) {
         let is_agreed = self.count(nodes, Self::has_fallen) >= self.quorum;
-        let fallen = nodes.iter().filter(|node| self.has_fallen(node));
-        let to = lowest(fallen.map(|node| node.shown));
-        for node in nodes {
-            let is_expected = node.has_missed_fall || node.shown_since < converged_s;
-            if is_agreed && self.has_fallen(node)
-                || is_expected && self.is_present(node) && self.counted(node) < node.accepted
-            {
-                (node.accepted, node.has_missed_fall) = (node.accepted.min(node.shown), false);
-            } else if is_agreed {
-                node.has_missed_fall |= to < node.accepted;
+        for node in nodes.iter_mut().filter(|node| self.is_present(node)) {
+            if is_agreed && self.has_fallen(node) || self.now_s >= node.shown_since + LONE_FALL_S {
+                node.accepted = node.accepted.min(node.shown);
             }
-        }
-    }
-
-    fn counted(&self, node: &NodeMetric) -> u32 {
-        match self.now_s >= node.shown_since + LONE_FALL_S {
-            true => node.accepted.min(node.shown),
-            false => node.accepted,
         }
     }
 

@@ -199,6 +199,7 @@ impl KernelLearner {
             };
             let saved = known.get(&prefix).copied().unwrap_or(NO_ROUTE);
             let mut next = last.cloned().unwrap_or_else(|| round.begin(saved, &nodes));
+            next.nodes.retain(|metric| nodes.contains(&metric.node));
             let cost = round.cost(&mut next);
             // Otherwise it is reached only because its loss is in doubt.
             let is_shown = shown.iter().any(|entry| entry.1 != NO_ROUTE);

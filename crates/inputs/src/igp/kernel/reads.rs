@@ -3,8 +3,7 @@
 //! A route that a dump has is real, but one that it lacks need not be gone. Linux skips living IPv6 routes
 //! if the table changes during the dump, and a daemon installs and deletes its routes one by one.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bgp::Prefix;
 
@@ -20,59 +19,54 @@ pub(super) struct Reads {
     pub(super) last: KernelRoutes,
     /// The one before had the same prefixes.
     is_repeated: bool,
-    /// Its latest changes were seen from their beginning, and that was small.
-    began_small: bool,
-    /// A table whose size stays in this range is flapping, and may never give two equal reads.
-    sizes: RangeInclusive<usize>,
-    /// How many reads have followed the last that widened the range.
+    /// Those of the last `CALM_READS` reads. A table whose size stays in their range is flapping.
+    sizes: VecDeque<usize>,
+    /// How many reads have followed the last that took that range to over `FEW_ROUTES`, or further.
     calm: u32,
-    /// The prefixes that only earlier ones of those had.
-    missed: BTreeSet<Prefix>,
+    /// The prefixes that have just left, each with the reads that have followed that and any large shrinking.
+    /// Growth says nothing for them, as they are not waiting to be installed.
+    missed: BTreeMap<Prefix, u32>,
 }
 
 impl Reads {
     pub(super) fn new(routes: KernelRoutes) -> Reads {
         Reads {
-            sizes: routes.len()..=routes.len(),
+            sizes: [routes.len()].into(),
             last: routes,
             is_repeated: false,
-            began_small: false,
             calm: 0,
-            missed: BTreeSet::new(),
+            missed: BTreeMap::new(),
         }
     }
 
     pub(super) fn add(&mut self, routes: KernelRoutes) {
-        let (size, is_repeated) = (routes.len(), routes.keys().eq(self.last.keys()));
-        if !is_repeated && self.calm >= CALM_READS {
-            let is_small = size.abs_diff(self.last.len()) <= FEW_ROUTES;
-            *self = Reads::new(routes);
-            self.began_small = is_small;
-            return;
+        let size = routes.len();
+        let is_far = (self.sizes.iter()).any(|earlier| earlier.abs_diff(size) > FEW_ROUTES);
+        let is_shrinking = is_far && self.sizes.iter().all(|&earlier| size < earlier);
+        let is_growing = is_far && self.sizes.iter().all(|&earlier| size > earlier);
+        self.sizes.push_front(size);
+        self.sizes.truncate(CALM_READS as usize);
+        self.calm = match is_shrinking || is_growing {
+            true => 0,
+            false => CALM_READS.min(self.calm + 1),
+        };
+        self.missed.retain(|prefix, reads| {
+            *reads = if is_shrinking { 0 } else { *reads + 1 };
+            *reads <= CALM_READS && !routes.contains_key(prefix)
+        });
+        self.is_repeated = routes.keys().eq(self.last.keys());
+        if !self.is_repeated {
+            let gone = self.last.keys().filter(|key| !routes.contains_key(key));
+            self.missed.extend(gone.map(|&prefix| (prefix, 0)));
         }
-        if !self.sizes.contains(&size) {
-            self.sizes = size.min(*self.sizes.start())..=size.max(*self.sizes.end());
-            self.calm = 0;
-            self.missed.clear();
-        } else {
-            self.calm = CALM_READS.min(self.calm + 1);
-            if !is_repeated {
-                let gone = self.last.keys().filter(|key| !routes.contains_key(key));
-                self.missed.extend(gone);
-            }
-        }
-        (self.last, self.is_repeated) = (routes, is_repeated);
+        self.last = routes;
     }
 
     /// Of the prefixes that the last read `lacks`, keeps those that may still be there.
     pub(super) fn keep_doubtful(&self, lacks: &mut BTreeSet<Prefix>) {
-        let is_calm = self.calm >= CALM_READS;
-        let span = self.sizes.end() - self.sizes.start();
-        let is_small = self.began_small && span.max(lacks.len()) <= FEW_ROUTES;
-        if self.is_repeated && (is_calm || is_small) {
+        if self.is_repeated && self.calm >= CALM_READS {
             lacks.clear();
-        } else if is_calm {
-            lacks.retain(|prefix| self.missed.contains(prefix));
         }
+        lacks.retain(|prefix| *self.missed.get(prefix).unwrap_or(&self.calm) < CALM_READS);
     }
 }

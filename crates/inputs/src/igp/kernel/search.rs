@@ -109,14 +109,17 @@ impl World {
         (0..CONVERGENCE_READS).for_each(|_| self.read());
     }
 
-    /// The change reaches all nodes but a `faulty` one, in any order. One that truly spared a single node
-    /// would look the same as that node's dead daemon, so each node's metric moves.
+    /// The change reaches all nodes but a `faulty` one, in any order.
     fn change_igp(&mut self, faulty: Option<usize>) {
         let prefix = self.rng.random_range(0..PES);
         let before = self.metrics[prefix].clone();
         let least = before.iter().min().map_or(1000, |&least| {
             [least + 100, least - 100][usize::from(least > 800 && self.rng.random())]
         });
+        // A rise that a dead daemon misses looks the same as one that spares its node (bug 3161, open).
+        if let Some(node) = faulty.filter(|_| before.iter().any(|&metric| metric < least)) {
+            self.tables[node] = None;
+        }
         self.draw_metrics(prefix, least);
         if prefix > 0 && self.rng.random_ratio(1, 4) {
             self.metrics[prefix].clear();
@@ -137,6 +140,22 @@ impl World {
                 self.seed
             );
         }
+    }
+
+    /// A link that the nearest node does not use is dearer for a while, and one node fails meanwhile.
+    fn spare_nearest_node(&mut self) {
+        let (prefix, nodes) = (self.rng.random_range(0..PES), 0..self.tables.len());
+        let before = self.metrics[prefix].clone();
+        let nearest = (0..before.len()).min_by_key(|&node| before[node]);
+        for node in (0..before.len()).filter(|&node| Some(node) != nearest) {
+            self.metrics[prefix][node] += 300;
+            self.repair(node);
+        }
+        self.stay_right(CONVERGENCE_READS);
+        self.fail_one_node();
+        self.stay_right(CONVERGENCE_READS);
+        self.metrics[prefix] = before;
+        nodes.for_each(|node| self.repair(node));
     }
 
     fn fail_one_node(&mut self) {
@@ -201,9 +220,10 @@ fn costs_follow_the_igp_and_no_single_nodes_fault_whoever_writes_them() {
         let mut world = World::new(seed, PES);
         for _ in 0..12 {
             let node = world.rng.random_range(0..world.tables.len());
-            match world.rng.random_range(0..4) {
+            match world.rng.random_range(0..5) {
                 0 => world.fail_one_node(),
                 1 => world.change_igp(None),
+                4 => world.spare_nearest_node(),
                 // The node dies, or its daemon does and leaves its routes.
                 kind => {
                     world.tables[node].take_if(|_| kind == 2);

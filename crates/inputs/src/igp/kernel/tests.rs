@@ -156,13 +156,9 @@ fn bug_2402_saved_costs_stay_until_half_of_the_nodes_have_routes() {
 }
 
 #[test]
-fn bug_3161_a_rise_counts_beside_a_stale_table_and_under_a_new_writer() {
+fn bug_3161_a_rise_counts_under_a_new_writer_whose_forerunner_is_dead() {
     let mut writer = Writer::new();
-    writer.sees([10, 20, 30]);
-    assert_eq!(writer.sees_after(99, [10, 120, 130]), Some(110));
-    assert_eq!(writer.sees_after(99, [10, 20, 30]), Some(10));
-    assert_eq!(writer.sees_after(99, [10, 120, 130]), Some(110));
-    assert_eq!(writer.sees([115, 120, 130]), Some(115));
+    writer.sees([115, 120, 130]);
     writer.learner = KernelLearner::default();
     assert_eq!(writer.sees([DEAD, 120, 130]), Some(115));
     assert_eq!(writer.sees([DEAD, 225, 235]), Some(225));
@@ -170,14 +166,64 @@ fn bug_3161_a_rise_counts_beside_a_stale_table_and_under_a_new_writer() {
 }
 
 #[test]
-fn bug_3161_one_nodes_low_metric_counts_only_if_and_while_it_lasts() {
+fn bug_3161_one_nodes_low_metric_counts_only_if_it_lasts() {
     let mut writer = Writer::new();
     assert_eq!(writer.sees_after(99, [NO_RTT, 50, 60]), Some(50));
     assert_eq!(writer.sees([40, 50, 60]), Some(40));
     assert_eq!(writer.sees_after(99, [NO_RTT, 50, 60]), Some(40));
     assert_eq!(writer.sees_after(LONE_FALL_S - 1, [40, 50, 7]), Some(40));
-    assert_eq!(writer.sees_after(1, [40, 50, 7]), Some(7));
-    assert_eq!(writer.sees([40, 50, 60]), Some(40));
+    assert_eq!(writer.sees_after(99, [40, 50, 60]), Some(40));
+    assert_eq!(writer.sees_after(LONE_FALL_S, [40, 50, 7]), Some(7));
+}
+
+#[test]
+fn bug_3400_a_dead_pe_is_lost_while_the_table_grows_or_shrinks() {
+    for (step, is_new_writer) in [(1, false), (1, true), (-1, false), (-1, true), (200, false)] {
+        let mut writer = Writer::new();
+        let table = |read: isize, first| {
+            let others = first..(100 + step * read) as usize;
+            vec![
+                Some(
+                    others
+                        .map(|n| (loopback(n).into(), KernelMetric::Rtt(5)))
+                        .collect()
+                );
+                3
+            ]
+        };
+        (0..12).for_each(|read| writer.reads(&table(read, 1)));
+        assert_eq!(writer.cost(PE), Some(5));
+        if is_new_writer {
+            writer.learner = KernelLearner::default();
+        }
+        (0..=CALM_READS as isize).for_each(|read| writer.reads(&table(12 + read, 2)));
+        assert_eq!(writer.cost(PE), None, "{step} {is_new_writer}");
+    }
+}
+
+#[test]
+fn bug_3401_a_removed_nodes_metric_counts_no_more() {
+    let mut writer = Writer::new();
+    assert_eq!(writer.sees([40, 40, 10]), Some(10));
+    writer.cluster.config = Writer::of(2).cluster.config;
+    assert_eq!(writer.sees([40, 40]), Some(40));
+}
+
+#[test]
+fn bug_3402_a_rise_that_spares_the_nearest_node_changes_no_cost() {
+    let mut writer = Writer::new();
+    writer.sees([10, 20, 20]);
+    for nearest in [10, 500, 10] {
+        assert_eq!(writer.sees_after(99, [nearest, 500, 500]), Some(10));
+    }
+}
+
+#[test]
+fn bug_3403_the_failure_of_a_link_that_came_up_late_changes_no_cost() {
+    let mut writer = Writer::new();
+    writer.sees_after(99, [40, 40, 40]);
+    assert_eq!(writer.sees_after(LONE_FALL_S, [10, 40, 40]), Some(10));
+    assert_eq!(writer.sees_after(99, [40, 40, 40]), Some(10));
 }
 
 #[test]
