@@ -6,12 +6,12 @@
 
 **The cause.** A withdrawal that reads both ways also withdraws its second reading, if the peer's route there has exactly those labels. But 524288 is 0x800000 on the wire, which ended all second readings. And where the first reading was a stack, there was no second.
 
-**The fix.** With that setting both have a second reading, on the same condition (`read_otherwise`). In a VPN the route distinguisher shows a stack, so there it needs no setting.
+**The fix.** With that setting both have a second reading, on the same condition (`read_otherwise`).
 
 **The tests.** `bug_3043_a_withdrawal_that_repeats_the_labels_finds_its_route_however_it_is_read`, and `withdrawal_leaves_a_labelled_route.py`.
 
 **The cost.** An ordinary withdrawal of a labelled route is parsed twice. With `"stack"`, one of labelled unicast may cost a second lookup.
 
-**What is left.** Where the first reading is a stack, a withdrawal with one label that is neither the route's nor 0x800000 nor zero still names the other prefix. In labelled unicast without `"stack"`, a first label of 0x800000 means what RFC 8277 says, also if the peer repeats a stack.
+**What is left.** Where the first reading is a stack, a withdrawal with one label that is neither the route's nor 0x800000 nor zero still names the other prefix. Without `"stack"`, a first label of 0x800000 means what RFC 8277 says, also if the peer repeats a stack.
 
-**Wrong guess.** That a second reading is harmless wherever it fits. It gave ordinary VPNv6 withdrawals a second route under a nonsensical distinguisher, which a test of the codec saw.
+**Wrong guess.** That a second reading is harmless wherever it fits. It gave ordinary VPNv6 withdrawals a second route under a nonsensical distinguisher, which a test of the codec saw. A valid distinguisher in the second reading proves no stack either, as the fuzzer showed.

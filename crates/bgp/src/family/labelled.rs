@@ -210,7 +210,7 @@ impl Codec for Labelled {
         let (announced, other) = self.depth(bits, body, field.as_announcement())?;
         let announced = match field.is_withdrawal && body.starts_with(&WITHDRAWN) {
             // Nearly all of these are ordinary withdrawals, which should cost no second lookup.
-            true if !self.has_rd() && !takes_stacks => return None,
+            true if !takes_stacks => return None,
             true => Some(announced).filter(|&it| may_have(it))?,
             false => other.unwrap_or(announced),
         };
