@@ -164,8 +164,9 @@ pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<Str
     Ok(edited(text, edits))
 }
 
-/// A text that a cluster has, with the names of files in place of what was read from them, as far as those are in
-/// `folder`. Also returns the names of the others, whose content stays.
+/// A text that a cluster has, with the names of files in place of what was read from them, as far as those in
+/// `folder` still hold just that. Also returns the names of the others, whose content stays. A hidden secret is always
+/// among them, as a file with another would undo somebody's change unseen.
 pub fn with_file_names(text: &str, folder: &Path) -> Result<(String, BTreeSet<String>), Error> {
     let (mut edits, mut missing) = (Vec::new(), BTreeSet::new());
     for (end, line) in places(text)? {
@@ -174,9 +175,14 @@ pub fn with_file_names(text: &str, folder: &Path) -> Result<(String, BTreeSet<St
             continue;
         };
         let names: Vec<String> = serde_json::from_str(names).unwrap_or_default();
-        let is_missing = |name: &&String| !name.is_empty() && !folder.join(name).is_file();
-        if names.len() != line.len() || names.iter().any(|it| is_missing(&it)) {
-            missing.extend(names.iter().filter(is_missing).cloned());
+        let differs = |(place, name): &(&Place, &String)| {
+            let Reference { read, becomes, .. } = place.reference;
+            let is_shown = |content| text[place.span.clone()] == format!("{becomes} = {content}");
+            !name.is_empty() && !read(&folder.join(name)).is_ok_and(is_shown)
+        };
+        let differing = Vec::from_iter(line.iter().zip(&names).filter(differs));
+        if names.len() != line.len() || !differing.is_empty() {
+            missing.extend(differing.into_iter().map(|it| it.1.clone()));
             continue;
         }
         for (place, name) in line.into_iter().zip(names).filter(|it| !it.1.is_empty()) {
@@ -203,9 +209,9 @@ password_file = "a.key" # from the vault
 [prefix_set.customer]
 file = "customer.json""#;
 
-    /// Bug 3113.
+    /// Bugs 3113 and 3410.
     #[test]
-    fn a_shown_text_names_the_files_that_are_beside_it() {
+    fn a_shown_text_names_the_files_beside_it_that_hold_what_is_in_force() {
         let folder = tempfile::tempdir().unwrap();
         let write = |name: &str, text: &str| {
             let path = folder.path().join(name);
@@ -215,23 +221,46 @@ file = "customer.json""#;
         };
         write("a.key", "first\n");
         for master in [MASTER.to_owned(), MASTER.replace('\n', "\r\n") + "\r\n"] {
-            let list = write(
+            write(
                 "customer.json",
                 r#"{"NN": [{"prefix": "192.0.2.0/24", "exact": true}]}"#,
             );
             let applied = Config::load(write("master.toml", &master.replace("<hidden>", "own")));
             let shown = applied.unwrap().public_text();
             assert!(shown.contains("192.0.2.0/24") && !shown.contains("first"));
+            let (named, others) = with_file_names(&shown, folder.path()).unwrap();
+            assert_eq!(named.lines().last(), master.lines().last());
+            assert_eq!(others, ["a.key".to_owned()].into());
+            let again = Config::load_for_change(&write("shown.toml", &named)).unwrap();
+            assert_eq!(again.public_text(), shown);
+
+            write(
+                "customer.json",
+                r#"{"NN": [{"prefix": "10.0.0.0/8", "exact": true}]}"#,
+            );
+            let all = ["a.key", "customer.json"].map(str::to_owned).into();
             assert_eq!(
                 with_file_names(&shown, folder.path()).unwrap(),
-                (master, [].into())
+                (shown, all)
             );
-
-            std::fs::remove_file(list).unwrap();
-            let (partial, missing) = with_file_names(&shown, folder.path()).unwrap();
-            assert_eq!(missing, ["customer.json".to_owned()].into());
-            let again = Config::load_for_change(&write("shown.toml", &partial)).unwrap();
-            assert_eq!(again.public_text(), shown);
         }
+    }
+
+    /// A known issue: see journal/bugs/changes/bug-3113-shown-file-freezes-a-list.md.
+    #[test]
+    #[should_panic = "bug 3113"]
+    fn a_shown_text_names_the_file_of_a_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("a.key");
+        std::fs::write(&key, "first").unwrap();
+        std::fs::set_permissions(key, std::fs::Permissions::from_mode(0o600)).unwrap();
+        let master = "[group.a]\npassword_file = \"a.key\"\n";
+        let applied = inline(master, folder.path(), usize::MAX).unwrap();
+        let shown = crate::public_part(&applied, usize::MAX).0;
+        assert_eq!(
+            with_file_names(&shown, folder.path()).unwrap().0,
+            master,
+            "bug 3113"
+        );
     }
 }

@@ -152,9 +152,14 @@ impl Edit {
         self.origin == Origin::Command && !self.has(IS_EXACT, "")
     }
 
+    /// Whether it is known to have named this order.
+    pub(crate) fn names(&self, order: &str) -> bool {
+        self.has(IS_NAMED, order)
+    }
+
     /// Whether it, or an edit that it stands for, may have named this order.
     pub(crate) fn may_name(&self, order: &str) -> bool {
-        self.has(IS_NAMED, order) || self.is_inexact() || self.marks.is_none()
+        self.names(order) || self.is_inexact() || self.marks.is_none()
     }
 
     /// If this very edit named the order, whether that was held before. Without a record, it named those

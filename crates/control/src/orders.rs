@@ -3,7 +3,7 @@
 //! One rule covers them all, entry by entry. A command holds the entry that it gives, also if a file had it
 //! already, and each version records which entries it named. No file or rollback removes a held entry, and no
 //! rollback changes one that a command has named since. The exception is the rollback of just that command.
-//! Where a release has left no record, what is in force stays.
+//! Where a release has left no record, what is held stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -80,7 +80,7 @@ impl History {
                     plan.undone.insert(order.clone(), was_held);
                     wants
                 }
-                None if edits.iter().any(|it| it.may_name(&name)) => has,
+                None if edits.iter().any(|it| it.names(&name)) => has,
                 _ => wants.or(has.filter(|_| is_held)),
             };
             plan.kept.extend((content != wants).then(|| order.clone()));

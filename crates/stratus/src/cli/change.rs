@@ -138,7 +138,7 @@ pub(super) async fn show_text(api: &Connection, version: Option<u64>) -> anyhow:
     api.print(&shown, |_| text)?;
     for name in missing {
         eprintln!(
-            "{folder:?} lacks {name:?}, so this text has what was last read from that file, and will not follow it."
+            "This text keeps what was last read from {name:?}. To follow that file again, put its `file` or `password_file` back."
         );
     }
     if let Some((file, edit)) = output.zip(shown.last_edit) {

@@ -68,8 +68,14 @@ impl Api {
             return Ok(BTreeMap::new());
         }
         let usage = |peer: PeerInfo| {
-            let is_working = peer.session.as_ref()?.conduct.stalled_s == 0;
-            Some((peer.address, (dropped_key(old, new, &peer)?, is_working)))
+            let (conduct, id) = (
+                &peer.session.as_ref()?.conduct,
+                dropped_key(old, new, &peer)?,
+            );
+            // An idle session does not stall under a wrong key. With TCP-AO, only the peer's signature proves one.
+            let is_working =
+                conduct.stalled_s == 0 && conduct.peer_key_id.is_none_or(|it| it == id);
+            Some((peer.address, (id, is_working)))
         };
         let peers = self.all_peers(DEAD_NODE_TIMEOUT).await?.into_iter();
         Ok(peers.filter_map(usage).collect())
