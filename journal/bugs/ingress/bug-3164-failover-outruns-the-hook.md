@@ -8,7 +8,7 @@
 
 **The cause.** Failover gave each rack 1.5 to 5 s, as with BGP uplinks, and accused racks that had no route at all. A node that was accused lost its turn, and its run was killed. And as the target was the longest-serving node, the route went back to a deaf one when its failover was over.
 
-**The fix.** Under a hook only the target is accused, and only once a third of the peer's hold time and 1.5 s have passed since it became that. The manual already asks for a hold time of three moves. The map names the target, which stays while it is fit, and is followed by the next node in turn.
+**The fix.** Under a hook only the target is accused, and only once a third of the peer's hold time, 30 s at most, and 1.5 s have passed since it became that. The manual already asks for a hold time of three moves. The map names the target, which stays while it is fit, and is followed by the next node in turn.
 
 **Not chosen.** Having the target ignore accusations while its run lasts. A hook that hangs would then hold the route for 30 s.
 

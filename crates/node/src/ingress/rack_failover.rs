@@ -95,7 +95,7 @@ fn patience(silence: &Silence) -> Duration {
 fn time_to_move(silence: &Silence) -> Duration {
     REST + match silence.hold_time {
         Duration::ZERO => LONGEST_HOOK_RUN,
-        hold_time => hold_time / 3,
+        hold_time => LONGEST_HOOK_RUN.min(hold_time / 3),
     }
 }
 

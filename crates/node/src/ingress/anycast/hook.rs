@@ -173,7 +173,8 @@ impl Hook {
         let limit = if self.has_route(ip) {
             MOVE_TIME
         } else {
-            LONGEST_RUN
+            // Ingress failover waits for the longest run, and must then have time to pass this node over.
+            LONGEST_RUN + MOVE_TIME
         };
         self.is_target && (self.turn.as_ref()).is_none_or(|turn| now < turn.began + limit)
     }
@@ -237,6 +238,16 @@ mod tests {
         let expected = Vec::from_iter((0..=30).chain([90, 150]));
         assert_eq!(node.run_until(160, Ok(())), expected);
         assert!(!node.hook.has_route(0), "only a packet shows the route");
+    }
+
+    /// Bug 3405.
+    #[test]
+    fn bfd_waits_for_a_target_without_packets_until_ingress_failover_has_had_its_turn() {
+        let mut node = Node::new();
+        node.run_until(36, Ok(()));
+        assert!(node.hook.is_moving(0, node.now));
+        node.hook.confirm([true, false]);
+        assert!(!node.hook.is_moving(0, node.now));
     }
 
     /// Bug 3167.
