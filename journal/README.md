@@ -36,6 +36,8 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How is a session cut into objects, and why does an idle one sleep? | [session-objects](session-objects.md) |
 | What does it take to serve 20,000 sessions? | [many-sessions](many-sessions.md) |
 | What moves with a session, and when do its timers stand still? | [moving-timers](moving-timers.md) |
+| How much input may all sessions together be offered? | [intake](intake.md) |
+| Why does no commit wait for a chunk? | [chunks-ahead](chunks-ahead.md) |
 | How does a flood of packets cost nobody else, and which node gets which peer? | [floods](floods.md), [slot-hash](slot-hash.md) |
 | How does a packet reach its owner, on one segment and across racks? | [doors](doors.md), [routed-steering](routed-steering.md) |
 | And where neither ARP nor BGP can move the address? | [steering-hook](steering-hook.md) |
@@ -83,6 +85,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | What does a death add to a burst? | [after-a-death](after-a-death.md) |
 | What runs beside the thread that applies and exports? | [first-thread](first-thread.md) |
 | How do streams go on while copies are made? | [streams-beside-copies](streams-beside-copies.md) |
+| What ends a turn of export? | [turns-by-time](turns-by-time.md) |
 | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |
 
 ## Pacing and latency
@@ -124,6 +127,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Who may link, ask and change? | [access](access.md) |
 | When can a rollback be promised? | [rollbacks](rollbacks.md) |
 | How do several authors share one configuration? | [several-authors](several-authors.md) |
+| Who holds a shutdown, a drain or an own route, and who may write when? | [one-model-of-orders](one-model-of-orders.md), [turns-of-writers](turns-of-writers.md) |
 | How do many programs add peers at once? | [editing-peers](editing-peers.md) |
 | Which pod may create the cluster, and when is a node's name resolved? | [image-and-kubernetes](image-and-kubernetes.md) |
 
@@ -157,10 +161,10 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | Why does a peer's first route wait? | [first-route-waits-for-disks](first-route-waits-for-disks.md) |
 | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
 | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
-| How are they learned without I/O, and without BGP-LS? | [inputs](inputs.md) |
+| How are they learned without I/O, and without BGP-LS? | [inputs](inputs.md), [kernel-costs](kernel-costs.md) |
 | How is each route's past kept? | [route-history](route-history.md) |
 | When has a change arrived? | [receipts](receipts.md) |
-| How is a peer drained, and a route originated? | [drains-and-own-routes](drains-and-own-routes.md) |
+| How is a peer drained, and a route originated? | [drains-and-own-routes](drains-and-own-routes.md), [drain-all-clear](drain-all-clear.md) |
 | How do events reach syslog as one stream? | [syslog](syslog.md) |
 | What becomes of a path whose next hop BGP-LS has lost? | [unreachable-next-hops](unreachable-next-hops.md) |
 | How does a BMP collector see one router, and stay right? | [bmp](bmp.md) |

@@ -1,7 +1,7 @@
 # The bugs
 
 Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest up to 881 were found while mending these.
-Bugs 900 to 1130 were found at 2595a5b0, those up to 1710 by testers of their fixes, and later ones at 4833e38c or since.
+Bugs 900 to 1130 were found at 2595a5b0, those up to 1710 by testers of their fixes, those up to 2860 at 4833e38c or since, and those from 3000 on at 1a59e251 or by testers of its fixes.
 Each file says how the bug showed, its cause, its fix, its test and its cost, and what a second reader tried against the fix. Some fixes were only read.
 [The cases](../testing/cases) reproduce them on real processes, and [the known issues](../docs/known-issues.md) describe the open ones.
 
@@ -1064,7 +1064,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2101 | [`--set 'password = x'` kept the space](bugs/access/bug-2101-set-keeps-a-space-in-a-password.md) | mended |
 | 2120 | [after a hand-over, one peer could hold back all clients](bugs/upgrade/bug-2120-hand-over-begins-a-first-load.md) | mended |
 | 2121 | [a third feed no longer fitted into the same memory](bugs/deciding/bug-2121-third-path-makes-room-for-a-fourth.md) | mended |
-| 2140 | [at a far too low rate, a very long UPDATE outlasts a short hold time](bugs/flow/bug-2140-long-message-at-a-low-rate.md) | **open** |
+| 2140 | [at a far too low rate, a very long UPDATE outlasts a short hold time](bugs/flow/bug-2140-long-message-at-a-low-rate.md) | mended |
 | 2160 | [the first credit of thousands of sources can outrun export](bugs/flow/bug-2160-first-credit-outruns-export.md) | **open**, and only inferred |
 | 2200 | [one unlucky sample paced a cold start](bugs/flow/bug-2200-one-unlucky-sample-paces-a-cold-start.md) | **open in part** |
 | 2240 | [first tables never ended while VPN tables were loaded](bugs/export/bug-2240-first-tables-lose-to-a-load.md) | mended |
@@ -1079,7 +1079,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2423 | [A flowspec rule without an action is shown as no change](bugs/changes/bug-2423-rule-without-an-action-is-no-change.md) | mended |
 | 2424 | [After a hand-over and back, `history` lists withdrawals that no peer saw](bugs/answers/bug-2424-history-after-a-hand-back.md) | mended |
 | 2425 | [`config rollback` undoes nothing once a route has expired](bugs/changes/bug-2425-rollback-after-an-expiry-does-nothing.md) | mended |
-| 2500 | [many update groups make a long turn](bugs/export/bug-2500-many-groups-make-a-long-turn.md) | **open** |
+| 2500 | [many update groups make a long turn](bugs/export/bug-2500-many-groups-make-a-long-turn.md) | mended |
 | 2591 | [a late answer to a BFD poll ended the peer's next session](bugs/bfd/bug-2591-late-final-ends-the-next-session.md) | mended |
 | 2592 | [a connection lingered for 30 s after the peer's NOTIFICATION](bugs/sessions/bug-2592-notification-lingers.md) | mended |
 | 2593 | [late answers vouched for a time in which BFD packets were lost](bugs/bfd/bug-2593-late-answers-vouch-for-a-loss.md) | mended |
@@ -1089,10 +1089,127 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 2682 | [what no share counts takes a node past a small budget](bugs/memory/bug-2682-uncounted-memory-outgrows-the-slack.md) | **open** |
 | 2700 | [a VPN view that defers withdrawals can have two pasts](bugs/export/bug-2700-deferred-view-with-two-pasts.md) | mended |
 | 2740 | [under `routed`, live peers' BFD fails when all uplinks bounce at once](bugs/bfd/bug-2740-all-uplinks-bounce.md) | mended |
-| 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended in part |
-| 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | **open** |
-| 2840 | [routes that are ahead delay prompt clients when an export policy changes](bugs/export/bug-2840-routes-ahead-delay-a-prompt-client.md) | **open** |
+| 2741 | [a reset just after a move hid the Cease before it](bugs/sessions/bug-2741-reset-just-after-a-move.md) | mended |
+| 2742 | [a first table under thousands of costly terms gets every node taken out](bugs/export/bug-2742-cuts-of-a-costly-step.md) | mended |
+| 2840 | [routes that are ahead delay prompt clients when an export policy changes](bugs/export/bug-2840-routes-ahead-delay-a-prompt-client.md) | mended |
 | 2860 | [short steps pack a crowded shard badly, so a slow client is late by minutes](bugs/export/bug-2860-short-steps-pack-badly.md) | mended |
+| 3000 | [many groups with the same marks make one step run for seconds](bugs/export/bug-3000-shared-marks-stall-export.md) | mended |
+| 3001 | [many groups with a prefix set each make turns of a second](bugs/export/bug-3001-prefix-sets-stall-export.md) | mended |
+| 3002 | [many groups that take 32 paths make one step run too long](bugs/export/bug-3002-many-paths-stall-export.md) | mended |
+| 3003 | [one UPDATE for many crowded routes took a node out](bugs/deciding/bug-3003-crowded-routes-in-one-step.md) | mended |
+| 3004 | [one step of export takes every node out in turn](bugs/export/bug-3004-one-step-takes-a-node-out.md) | mended |
+| 3005 | [one change of policy closes clients that read steadily](bugs/export/bug-3005-routes-ahead-close-reading-clients.md) | mended |
+| 3006 | [a change of policy crawls through the routes of one origin](bugs/export/bug-3006-one-origin-makes-a-policy-change-crawl.md) | mended |
+| 3020 | [KEEPALIVEs waited behind chunks that a standby had been told to forget](bugs/flow/bug-3020-forgotten-chunks.md) | mended |
+| 3021 | [a node that returned behind a narrow link ended sessions](bugs/flow/bug-3021-returning-node-ends-sessions.md) | mended |
+| 3022 | [late ACKs raised the peers' timeouts beyond the hold time](bugs/flow/bug-3022-late-acks-outgrow-the-hold-time.md) | mended |
+| 3023 | [one lost KEEPALIVE moved ingress, and shrank the peer's segments](bugs/ingress/bug-3023-one-lost-segment-moves-ingress.md) | mended |
+| 3024 | [the lab calls a right backup path a breach of P4](bugs/answers/bug-3024-lab-blames-a-backup.md) | **open** |
+| 3025 | [thousands of waiting clients overran a rightly declared link](bugs/flow/bug-3025-crowd-overruns-the-link.md) | mended |
+| 3026 | [the lab's PEs fell silent between two phases](bugs/answers/bug-3026-lab-falls-silent-between-phases.md) | mended |
+| 3040 | [a client's second family gets a moved MAC's withdrawal first](bugs/export/bug-3040-second-family-loses-the-order.md) | mended |
+| 3041 | [End-of-RIB takes moving MACs away from a restarting client](bugs/export/bug-3041-end-of-rib-takes-moving-macs-away.md) | mended |
+| 3042 | [after a takeover in a first table, a moved MAC is withdrawn first](bugs/export/bug-3042-takeover-in-a-first-table.md) | mended |
+| 3043 | [two rare forms of withdrawal leave a labelled route for good](bugs/families/bug-3043-withdrawal-leaves-a-labelled-route.md) | mended |
+| 3100 | [an older file undid another author's `peer enable`](bugs/changes/bug-3100-older-file-undoes-an-enable.md) | mended |
+| 3101 | [an older file brought back a blackhole that a program had removed](bugs/changes/bug-3101-older-file-brings-a-blackhole-back.md) | mended |
+| 3102 | [after a rollback, a file could not remove its own blackhole or drain](bugs/changes/bug-3102-rollback-makes-a-files-order-stay.md) | mended |
+| 3103 | [a file ended a drain and a blackhole that commands had confirmed](bugs/changes/bug-3103-file-ends-a-repeated-order.md) | mended |
+| 3104 | [the rollback of a file let up a peer that `peer disable` had since shut down](bugs/changes/bug-3104-rollback-of-a-file-undoes-peer-disable.md) | mended |
+| 3105 | [the first `apply` after an upgrade let up peers that 0.2.0 had disabled](bugs/upgrade/bug-3105-upgrade-lets-disabled-peers-up.md) | mended |
+| 3106 | [with a large configuration, expiries had most commands refused](bugs/changes/bug-3106-expiry-locks-changes-out.md) | mended |
+| 3107 | [`peer add` withdrew a whole table without a preview](bugs/previews/bug-3107-peer-add-passes-the-loss-guard.md) | mended |
+| 3108 | [going back to 4833e38c dropped the history, and made a change on trial permanent](bugs/upgrade/bug-3108-way-back-loses-the-history.md) | mended |
+| 3109 | [a file from `config show` started no node with an empty disk](bugs/bootstrap/bug-3109-shown-file-stops-a-node.md) | mended |
+| 3110 | [the machines that nodes have left form a second cluster](bugs/bootstrap/bug-3110-old-machines-form-a-second-cluster.md) | **open in part** |
+| 3111 | [without DNS, `cluster recover` misses running nodes](bugs/bootstrap/bug-3111-recovery-without-dns.md) | **open** |
+| 3112 | [a failed save of the nodes' addresses is never repeated](bugs/bootstrap/bug-3112-names-stay-unsaved.md) | **open** |
+| 3113 | [`config show >FILE` froze prefix lists and keys that came from files](bugs/changes/bug-3113-shown-file-freezes-a-list.md) | **open in part** |
+| 3114 | [a follower's wrong clock ended a timed route early](bugs/changes/bug-3114-followers-clock-ends-timed-routes.md) | mended |
+| 3115 | [a trip to 4833e38c and back forgot who had added or disabled a peer](bugs/upgrade/bug-3115-way-back-forgets-authors.md) | mended |
+| 3116 | [timed routes had every hand-over refused](bugs/upgrade/bug-3116-expiries-block-the-hand-over.md) | mended |
+| 3117 | [timed routes starved every `config apply` that needed a preview](bugs/changes/bug-3117-timed-routes-starve-config-apply.md) | mended |
+| 3120 | [a revoked token finished a request that it had begun](bugs/access/bug-3120-revoked-token-finishes-a-request.md) | mended |
+| 3121 | [a silent cluster confirmed a revocation that reached nothing](bugs/upgrade/bug-3121-silent-cluster-confirms-a-revocation.md) | mended |
+| 3122 | [a revoked token kept its rights on a silent cluster](bugs/upgrade/bug-3122-silent-cluster-takes-a-revoked-token.md) | mended |
+| 3123 | [a token's dry runs had its own revocation refused](bugs/access/bug-3123-busy-token-cannot-be-revoked.md) | mended |
+| 3124 | [a revoked token's stream goes on at a node that is cut off](bugs/access/bug-3124-stream-outlives-its-token.md) | **open** |
+| 3125 | [sixteen waits left the API without an answer](bugs/access/bug-3125-waits-shut-the-api.md) | mended |
+| 3126 | [one broken upload kept all large files out](bugs/access/bug-3126-broken-upload.md) | mended |
+| 3127 | [one long description took every node to four times its budget](bugs/memory/bug-3127-long-description.md) | mended |
+| 3128 | [concurrent bulk edits took a node past its budget](bugs/memory/bug-3128-concurrent-edits.md) | mended |
+| 3129 | [a line break in a description forges lines of output](bugs/answers/bug-3129-description-forges-rows.md) | **open** |
+| 3130 | [a request that is refused for its token's role leaves no trace](bugs/answers/bug-3130-refusals-leave-no-trace.md) | **open** |
+| 3131 | [a receipt skipped a helper that kept our routes](bugs/answers/bug-3131-receipt-skips-a-helper.md) | mended |
+| 3132 | [one dead client made every drain time out](bugs/maintenance/bug-3132-dead-client-blocks-drains.md) | mended |
+| 3133 | [a range that is placed by its update group forgets its hold-downs](bugs/memory/bug-3133-placed-range-loses-hold-downs.md) | **open** |
+| 3140 | [a receipt came before the withdrawals](bugs/answers/bug-3140-receipt-before-the-withdrawals.md) | mended |
+| 3141 | [a drain counted an alternative that export withholds](bugs/maintenance/bug-3141-alternative-that-is-not-sent.md) | mended |
+| 3142 | [the drained PE's own route counted as its alternative](bugs/maintenance/bug-3142-own-route-as-alternative.md) | mended |
+| 3143 | [`show route --all` omits our own routes](bugs/answers/bug-3143-all-paths-lack-own-routes.md) | **open** |
+| 3144 | [a flowspec value that is too wide reset BIRD](bugs/families/bug-3144-rule-out-of-range.md) | mended |
+| 3145 | [a key that sessions used was deleted without `--force`](bugs/changes/bug-3145-key-in-use-goes-unrefused.md) | mended |
+| 3146 | [a lapsed trial of a new TCP-AO key ended sessions that nothing had named](bugs/changes/bug-3146-unconfirmed-key-resets-sessions.md) | **open in part** |
+| 3147 | [forcing out the peer's own TCP-AO key leaves its session up and deaf](bugs/sessions/bug-3147-removed-key-leaves-a-deaf-session.md) | **open** |
+| 3148 | [after a takeover, a silent peer's TCP-AO key can be deleted unrefused](bugs/changes/bug-3148-key-goes-after-a-takeover.md) | **open** |
+| 3149 | [a flap beside a crash is counted twice, or not at all](bugs/answers/bug-3149-death-miscounts-flaps.md) | **open** |
+| 3150 | [a queued KEEPALIVE makes `why` say `not-yet-sent`](bugs/answers/bug-3150-why-counts-a-keepalive.md) | **open** |
+| 3151 | [a peer's own backup was counted as its loss](bugs/previews/bug-3151-own-backup-counted-as-lost.md) | mended |
+| 3152 | [a drain ended the drained session, and gave the all-clear](bugs/maintenance/bug-3152-drain-ends-the-session.md) | mended |
+| 3153 | [a drain overlooked our own default route](bugs/maintenance/bug-3153-default-route-to-the-drained-router.md) | mended |
+| 3154 | [a route that reaches no router is reported as a success](bugs/answers/bug-3154-success-reaches-no-router.md) | **open** |
+| 3155 | [`why` and the looking glass overlook our own routes](bugs/answers/bug-3155-why-misses-a-blackhole.md) | **open** |
+| 3156 | [`history` lacks half of a full table's flap](bugs/answers/bug-3156-history-loses-a-flap.md) | **open** |
+| 3157 | [`history` calls a rejection on import a withdrawal](bugs/answers/bug-3157-history-invents-a-withdrawal.md) | **open** |
+| 3158 | [with all nodes dead, the shipped alerts only warn](bugs/answers/bug-3158-dead-cluster-only-warns.md) | **open** |
+| 3159 | [a drain counted a stale or unreachable alternative](bugs/maintenance/bug-3159-dead-alternative.md) | mended |
+| 3160 | [when all nodes lost the IGP, half of a table was kept](bugs/igp/bug-3160-half-a-table-is-kept.md) | mended |
+| 3161 | [a kernel cost stayed below every node's metric for good](bugs/igp/bug-3161-cost-stays-too-low.md) | mended |
+| 3162 | [draining or restarting the writer moved best paths](bugs/igp/bug-3162-cost-changes-with-its-writer.md) | mended |
+| 3163 | [an interrupted IPv6 dump made living next hops unreachable](bugs/igp/bug-3163-dump-skips-living-routes.md) | mended |
+| 3164 | [ingress failover killed a slow hook before it had moved the route](bugs/ingress/bug-3164-failover-outruns-the-hook.md) | mended |
+| 3165 | [a node leaves while a further address's route still leads to it](bugs/ingress/bug-3165-departure-outruns-an-address.md) | **open** |
+| 3166 | [after a death, BFD ends a session on an address that has not yet moved](bugs/ingress/bug-3166-bfd-outruns-an-address.md) | **open** |
+| 3167 | [an address that was added during a run of the hook had no route for a minute](bugs/ingress/bug-3167-hook-misses-a-new-address.md) | mended |
+| 3168 | [over a slow link, syslog gets the start of a backlog for ever](bugs/answers/bug-3168-syslog-repeats-a-backlog.md) | **open** |
+| 3169 | [syslog loses 15 s of events when the server's cable is pulled](bugs/answers/bug-3169-syslog-loses-an-outage.md) | **open** |
+| 3170 | [going back after a hand-over reuses syslog's numbers](bugs/answers/bug-3170-syslog-reuses-numbers.md) | **open** |
+| 3171 | [too many kernel routes gave a false reason, and took memory past the budget](bugs/igp/bug-3171-too-many-kernel-routes.md) | mended |
+| 3180 | [a stray bar widened a discard rule](bugs/families/bug-3180-stray-bar-widens-a-rule.md) | mended |
+| 3181 | [bits that a receiver must ignore were passed on, and reset BIRD and FRR](bugs/families/bug-3181-ignored-bits-in-a-rule.md) | mended |
+| 3182 | [a flowspec rule with `!=` resets FRR despite `software`](bugs/families/bug-3182-not-equal-resets-frr.md) | **open** |
+| 3183 | [a flowspec rule with an IPv6 offset crashes GoBGP despite `software`](bugs/families/bug-3183-offset-crashes-gobgp.md) | **open** |
+| 3184 | [one long flowspec rule costs GoBGP the others in its UPDATE](bugs/families/bug-3184-long-rule-costs-gobgp-others.md) | **open** |
+| 3185 | [a redirect to a four-byte AS, or a long flowspec rule, resets ExaBGP despite `software`](bugs/families/bug-3185-redirect-resets-exabgp.md) | **open** |
+| 3186 | [a former customer's prefix oscillated under `local_as`](bugs/deciding/bug-3186-acquired-customer-oscillates.md) | mended |
+| 3187 | [an acquired router's own prefix is RPKI-invalid](bugs/rpki/bug-3187-acquired-prefix-is-invalid.md) | **open** |
+| 3188 | [FRR with DelayOpen never connects under `dual_as`](bugs/sessions/bug-3188-delayed-open-under-dual-as.md) | **open** |
+| 3189 | [`import` does not list the IGP's and static routes that the old reflector announced](bugs/import/bug-3189-import-loses-igp-routes.md) | **open** |
+| 3190 | [`import` does not list FRR's shared table of labelled and plain unicast](bugs/import/bug-3190-import-parts-labelled-routes.md) | **open** |
+| 3191 | [`import` loses BIRD's LLGR helper and FRR's N bit without a word](bugs/import/bug-3191-import-drops-helper-modes.md) | **open** |
+| 3192 | [`import` does not list that loops differ under a second AS](bugs/import/bug-3192-import-finds-other-loops.md) | **open** |
+| 3193 | [`import` does not list that a partner's routes with the shared cluster id are dropped](bugs/import/bug-3193-partners-routes-are-dropped.md) | **open** |
+| 3300 | [hold timers expire while 19,000 hosts join](bugs/sessions/bug-3300-joining-hosts-time-out.md) | **open** |
+| 3301 | [a newcomer's routes get silent feeds closed](bugs/memory/bug-3301-newcomer-closes-silent-feeds.md) | **open** |
+| 3302 | [peers that only withdraw routes are closed for growth](bugs/memory/bug-3302-withdrawals-count-as-growth.md) | **open** |
+| 3303 | [with crowded slots, a drain or one restart ends every session](bugs/sessions/bug-3303-reads-search-a-crowded-slot.md) | mended |
+| 3320 | [a drained link kept its IPv6 topology's cost](bugs/igp/bug-3320-other-topology-revives-a-drained-link.md) | mended |
+| 3321 | [an external copy of a loopback undercut its intra-area route](bugs/igp/bug-3321-external-copy-undercuts-a-loopback.md) | mended |
+| 3322 | [GoBGP keeps routes that are withdrawn beside one that it cannot read](bugs/families/bug-3322-gobgp-keeps-withdrawn-routes.md) | **open** |
+| 3323 | [five valid routes reset ExaBGP despite `software`](bugs/families/bug-3323-valid-routes-reset-exabgp.md) | **open** |
+| 3324 | [a dead PE's BGP-LS route for peer engineering froze all costs](bugs/igp/bug-3324-peering-routes-freeze-the-igp.md) | mended |
+| 3325 | [hung RPKI caches outlast `startup_wait`](bugs/rpki/bug-3325-hung-caches-outlast-the-wait.md) | **open** |
+| 3340 | [`upgrade check` takes every serving node past its memory budget](bugs/upgrade/bug-3340-check-outgrows-the-budget.md) | **open** |
+| 3341 | [with hundreds of export policies, no hand-over ends](bugs/upgrade/bug-3341-many-policies-bar-a-hand-over.md) | **open** |
+| 3342 | [`upgrade run --allow-differences` succeeds, and the new cluster closes its clients](bugs/upgrade/bug-3342-allowed-differences-close-clients.md) | **open** |
+| 3343 | [after a hand-over beside slow clients, one death or one more feed closes them](bugs/upgrade/bug-3343-backlog-closes-clients.md) | **open** |
+| 3344 | [an appended certificate authority is ignored after a missing line break or a byte order mark](bugs/access/bug-3344-appended-authority-is-ignored.md) | **open** |
+| 3345 | [a healthy shadow suspects its own nodes, and a hand-over then skips their check](bugs/upgrade/bug-3345-shadow-suspects-its-nodes.md) | **open** |
+| 3346 | [a hand-over goes to a cluster in which most nodes have no uplink](bugs/upgrade/bug-3346-hand-over-without-uplinks.md) | **open** |
+| 3405 | [under a hook, a drain towards a node that peers did not reach ended BFD sessions](bugs/ingress/bug-3405-deaf-target-outlasts-bfd.md) | mended |
+| 3410 | [a shown file put an older prefix list and password back](bugs/changes/bug-3410-shown-file-undoes-a-newer-list.md) | mended |
+| 3411 | [a short trial that lapsed kept a mistyped TCP-AO key](bugs/changes/bug-3411-lapsed-trial-keeps-a-mistyped-key.md) | mended |
+| 3412 | [a rollback over a command of 0.3.0 undid none of the files' orders](bugs/changes/bug-3412-rollback-over-an-old-command.md) | mended |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.

@@ -149,10 +149,10 @@ TABLES = {
 ROWS = [row for rows in TABLES.values() for row in rows]
 
 # The last release. The upgrade begins with it.
-UPGRADE, UPGRADE_FROM = "kestrel-upgrade", "4833e38c"
+UPGRADE, UPGRADE_FROM = "kestrel-upgrade", "1a59e251"
 # Earlier versions, and their commits.
 FIRST = "first version"
-EARLIER = {UPGRADE_FROM: UPGRADE_FROM, FIRST: "a37f003"}
+EARLIER = {"4833e38c": "4833e38c", FIRST: "a37f003"}
 # The first version fails the present lab's check for needless withdrawals, so this commit's lab drives it.
 FIRST_LAB = "f675947c"
 # Other reflectors. They never finish the reference load, so they run that only once.
