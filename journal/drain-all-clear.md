@@ -12,7 +12,7 @@ All had one cause: the answer came from the Loc-RIB's best paths, and not from w
 - A path is usable unless it is drained, stale or unreachable, or leads to the router. A peer's own path counts for it, and so does one that it has through a full mesh.
 - A path leads to the router by its session, its ORIGINATOR_ID or its next hop. The router's next hops are its addresses, its BGP identifier, and those of the routes that it originates, except blackholes and other peers' addresses.
 
-If the table has an alternative that some peer is not sent, or a stale path would win, the drain does harm by itself and is refused. Other routes are only listed.
+If the table has an alternative that some peer is not sent, or a stale path would win, the drain does harm by itself and is refused. Other routes are only listed, as are those that the drain leaves on the router's other sessions or next hops (bug 3421).
 
 ## The order
 

@@ -42,6 +42,17 @@ impl Audiences {
     }
 }
 
+/// What the drain does to an audience's route. One that lacks an alternative is listed in each case,
+/// but only what the drain does can be a reason to refuse it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Effect {
+    /// The drained session has no path to the prefix.
+    Untouched,
+    /// The best path still leads to the router, by another session or by its next hop.
+    StaysOnRouter,
+    Lowered,
+}
+
 /// What some importers have of a route that leads to the router.
 struct Need {
     key: Key,
@@ -49,6 +60,10 @@ struct Need {
     /// Before export policy.
     targets: Targets,
     of: Audiences,
+    /// Those of them for which it is [`Effect::Lowered`].
+    lowered_for: Audiences,
+    /// The drained session has a path with this key.
+    is_touched: bool,
     /// Some audience is sent it while the router is not drained.
     is_in_use: bool,
 }
@@ -79,6 +94,7 @@ impl Ledger {
         (key, importers, targets): (&Key, Importers, &Targets),
         audience: usize,
         is_in_use: bool,
+        effect: Effect,
     ) {
         let mut of_key = self.needs.iter().rev().take_while(|it| it.key == *key);
         let back = of_key.position(|it| it.importers == importers && it.targets == *targets);
@@ -87,11 +103,18 @@ impl Ledger {
             importers,
             targets: targets.clone(),
             of: Audiences::default(),
+            lowered_for: Audiences::default(),
+            is_touched: false,
             is_in_use,
         }));
         let at = self.needs.len() - 1 - back.unwrap_or(0);
-        self.needs[at].of.insert(audience);
-        self.needs[at].is_in_use |= is_in_use;
+        let need = &mut self.needs[at];
+        need.of.insert(audience);
+        need.is_in_use |= is_in_use;
+        need.is_touched |= effect != Effect::Untouched;
+        if effect == Effect::Lowered {
+            need.lowered_for.insert(audience);
+        }
     }
 
     fn supply(&mut self, key: &Key, importers: Importers) -> &mut Supply {
@@ -129,22 +152,25 @@ impl Ledger {
         let needs = Vec::from_iter(self.needs[first..].iter().map(|it| (it, supply(it))));
         let is_sole =
             (needs.iter()).any(|(it, supply)| it.of.has(TABLE) && !supply.usable.has(TABLE));
-        let mut lacking = None;
+        let (mut is_listed, mut withheld_from) = (is_sole, None);
         for (need, supply) in needs {
             for (number, audience) in audiences.iter().enumerate().filter(|it| need.of.has(it.0)) {
                 if need.is_in_use && supply.stale.has(number) {
-                    losses.moved_to_stale.insert(key.clone());
+                    is_listed = true;
+                    (losses.moved_to_stale).extend(need.is_touched.then(|| key.clone()));
                 }
-                if !is_sole && lacking.is_none() && !supply.usable.has(number) {
+                if !is_sole && withheld_from.is_none() && !supply.usable.has(number) {
                     let mut takers = audience.takers(need.importers, &need.targets);
-                    lacking = takers.find(|it| !supply.sources.contains(it));
+                    let lacking = takers.find(|it| !supply.sources.contains(it));
+                    is_listed |= lacking.is_some();
+                    withheld_from = lacking.filter(|_| need.lowered_for.has(number));
                 }
             }
         }
         losses
             .withheld
-            .extend(lacking.map(|peer| (key.clone(), peer)));
-        if is_sole || lacking.is_some() || losses.moved_to_stale.contains(&key) {
+            .extend(withheld_from.map(|peer| (key.clone(), peer)));
+        if is_listed {
             losses.routes.insert(key);
         }
         self.needs.truncate(first);

@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 pub use self::{backups::Backups, routers::Neighbour};
 use self::{
     backups::Lowered,
-    ledger::{Importers, Ledger, destination},
+    ledger::{Effect, Importers, Ledger, destination},
     routers::{Routers, Standing},
 };
 use super::{Batch, ENTRY_BYTES, NEW, OLD, Preview, field::Field};
@@ -47,7 +47,7 @@ const TABLE: usize = 0;
 pub struct Losses {
     /// The routes that lead to the router, and for which the table or some peer has no usable alternative.
     pub routes: BTreeSet<Key>,
-    /// Those of them whose alternative export keeps from some peer, each with one such peer.
+    /// Those of them that the drain lowers, and whose alternative export keeps from some peer, each with one such peer.
     pub withheld: BTreeMap<Key, IpAddr>,
     /// Those of them whose traffic the drain moves to a stale path.
     pub moved_to_stale: BTreeSet<Key>,
@@ -62,6 +62,8 @@ pub struct Outage {
 }
 
 struct Judge {
+    /// The drain lowers this session's paths, and none of the router's others.
+    peer: IpAddr,
     routers: Routers,
     audiences: Vec<Audience>,
     /// Those of the router's own routes.
@@ -129,8 +131,10 @@ impl Outage {
                 continue;
             };
             let (group, is_leaving) = (&configured.group, routers.is_leaving(it.address));
+            // An eBGP peer is sent no LOCAL_PREF, and a customer has no backups for its provider's table.
             let is_limited = group.limits_prefixes()
-                && (it.address == peer || !is_leaving && group.role != Role::Ebgp);
+                && group.role != Role::Ebgp
+                && (it.address == peer || !is_leaving);
             if is_leaving && !is_limited {
                 continue;
             }
@@ -148,6 +152,7 @@ impl Outage {
         Outage {
             preview: Preview::new(configs, inputs, &[], BTreeMap::new(), BTreeSet::new()),
             judge: Judge {
+                peer,
                 routers,
                 audiences,
                 destinations: HashSet::default(),
@@ -304,11 +309,11 @@ impl Audience {
         takers.map(|it| *it.0)
     }
 
-    fn count_lowered(&mut self, field: &Field<'_>, undrained: &Held) {
-        let is_lowered = |it: &Exported| {
-            !it.is_meshed && (self.is_leaving || it.standing == Standing::Withdrawn)
+    fn count_lowered(&mut self, field: &Field<'_>, undrained: &Held, drained: IpAddr) {
+        let is_lowered = |(offer, path): &&(usize, Exported)| {
+            !path.is_meshed && (self.is_leaving || field.source(*offer).address == drained)
         };
-        let Some((_, path)) = undrained.first().filter(|it| is_lowered(&it.1)) else {
+        let Some((_, path)) = undrained.first().filter(is_lowered) else {
             return;
         };
         let family = field.key.family();
@@ -368,7 +373,7 @@ impl Judge {
             let ranking = field.ranking(OLD, takes);
             let undrained = self.held(field, number, OLD, ranking);
             if is_limited {
-                self.audiences[number].count_lowered(field, &undrained);
+                self.audiences[number].count_lowered(field, &undrained, self.peer);
             }
             if !is_leaving {
                 let rankings = [
@@ -376,7 +381,7 @@ impl Judge {
                     self.rank_without_router(field, takes),
                 ];
                 let [drained, off] = rankings.map(|it| self.held(field, number, NEW, it));
-                self.enter(key, number, [&undrained, &drained, &off], is_decided);
+                self.enter(field, number, [&undrained, &drained, &off], is_decided);
             }
         }
         if is_at_stake {
@@ -385,15 +390,30 @@ impl Judge {
         while self.ledgers[0].settle_one(&self.audiences, &mut self.losses) {}
     }
 
-    fn enter(&mut self, key: &Key, audience: usize, held: [&Held; 3], is_decided: bool) {
+    /// `drained` is what an audience has of the prefix with the drain.
+    fn effect(&self, field: &Field<'_>, drained: &Held) -> Effect {
+        let is_lowered = |offer| field.source(offer).address == self.peer;
+        let stays = |it: &(usize, Exported)| it.1.standing.leads_to_router() && !is_lowered(it.0);
+        if !(0..field.offers.len()).any(is_lowered) {
+            Effect::Untouched
+        } else if drained.first().is_some_and(stays) {
+            Effect::StaysOnRouter
+        } else {
+            Effect::Lowered
+        }
+    }
+
+    fn enter(&mut self, field: &Field<'_>, audience: usize, held: [&Held; 3], is_decided: bool) {
+        let [_, drained, off] = held;
+        let (key, effect) = (field.key, self.effect(field, drained));
         let ledger = &mut self.ledgers[usize::from(key.family().has_rd())];
         let is_filtered = self.audiences[audience].is_filtered(key.family());
-        let [_, drained, off] = held;
         for (stage, paths) in held.into_iter().enumerate() {
             let to_router = |it: &&Exported| it.standing.leads_to_router() && !it.is_meshed;
             for path in paths.iter().map(|it| &it.1).filter(to_router) {
                 for importers in path.importers(key, is_filtered) {
-                    ledger.need((key, importers, &path.targets[0]), audience, stage == 0);
+                    let route = (key, importers, &path.targets[0]);
+                    ledger.need(route, audience, stage == 0, effect);
                 }
             }
         }
@@ -426,7 +446,9 @@ impl Judge {
             let ledger = &mut self.ledgers[usize::from(key.family().has_rd())];
             if path.standing == Standing::Withdrawn {
                 let all = path.importers(key, false);
-                all.for_each(|it| ledger.need((key, it, &path.targets[0]), TABLE, false));
+                for route in all.map(|it| (key, it, &path.targets[0])) {
+                    ledger.need(route, TABLE, false, Effect::Untouched);
+                }
             } else if path.standing == Standing::Usable {
                 let of_key = Importers::Key(SecretHash.hash_one(key));
                 let all = path.importers(key, true).chain([of_key]);

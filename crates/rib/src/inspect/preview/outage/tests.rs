@@ -15,6 +15,7 @@ use crate::{
 const PE: u8 = 1;
 const STALE: u8 = 2;
 const ALSO_DRAINED: u8 = 3;
+const TWIN: u8 = 4;
 const REFLECTOR: u8 = 5;
 /// It is sent every best path.
 const WATCHER: u8 = 6;
@@ -119,6 +120,50 @@ impl Network {
             paths,
             dead: dead.into_iter().filter(|it| it.1).map(|it| it.0).collect(),
         }
+    }
+
+    /// Clients, of which `TWIN` is a second session of the PE's. Each of `paths` is a sender and its prefix.
+    fn with_twin(rest: &str, paths: &[(u8, &str)]) -> Network {
+        let text = format!(
+            "router = {{ asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }}
+            group.g = {{ role = 'client', families = ['ipv4'] }}
+            {rest}
+            [[peer]]
+            address = '10.0.0.0/24'
+            group = 'g'"
+        );
+        let undrained = Config::parse(&text).unwrap();
+        let drained = undrained.with_peer_drained(address(PE), true).unwrap();
+        let neighbour = |host| Neighbour {
+            address: address(host),
+            identity: (
+                65000,
+                [1, 1, 1, if host == TWIN { PE } else { host }].into(),
+            ),
+            dialect: Some(Dialect {
+                families: Families::from_iter([Family::Ipv4]),
+                four_byte_as: true,
+                ..Dialect::default()
+            }),
+            filter: None,
+            has_stale_routes: false,
+        };
+        let path = |&(host, prefix): &(u8, &str)| {
+            let mut attrs = Attributes::new([10, 9, 9, host].into());
+            attrs.local_pref = Some(100);
+            (host, host, prefix.parse().unwrap(), attrs)
+        };
+        Network {
+            configs: [undrained, drained].map(Arc::new),
+            neighbours: HOSTS.map(neighbour).collect(),
+            paths: paths.iter().map(path).collect(),
+            dead: vec![PE],
+        }
+    }
+
+    fn losses(&self) -> Losses {
+        let decided = decide(&self.configs[NEW], &self.sessions(true));
+        self.answer(&decided, &mut StdRng::seed_from_u64(0))
     }
 
     fn sessions(&self, has_pe: bool) -> Vec<(Source, Dialect, AdjIn)> {
@@ -317,4 +362,73 @@ fn an_alternative_counts_only_once_the_loc_rib_has_it() {
     let [now, early] = [&decided, &LocRib::default()].map(|it| network.answer(it, rng).routes);
     assert!(announced.clone().all(|it| early.contains(it)));
     assert!(!announced.clone().all(|it| now.contains(it)));
+}
+
+#[test]
+fn bug_3420_an_ebgp_peer_is_not_expected_to_announce_what_it_is_sent() {
+    let backups = |role: &str, asn: &str| {
+        let rest = format!(
+            "policy.any.default = 'accept'
+            group.limited = {{ {role}, families = ['ipv4'], import = 'any', export = 'any', max_prefixes = 1 }}
+            [[peer]]
+            address = '10.0.0.1'
+            group = 'limited'
+            {asn}"
+        );
+        let network = Network::with_twin(&rest, &[(2, "10.1.0.0/16"), (2, "10.2.0.0/16")]);
+        (network.losses().backups.values().flat_map(Backups::values)).sum::<u64>()
+    };
+    assert_eq!(backups("role = 'client'", ""), 2);
+    assert_eq!(backups("role = 'ebgp'", "asn = 64500"), 0);
+}
+
+#[test]
+fn bug_3421_what_stays_on_the_router_is_listed_and_refuses_no_drain() {
+    let client = "[[peer]]\naddress = '10.0.0.7'\ngroup = 'g'";
+    let near_twin = format!(
+        "igp.location.near = {{ default_cost = 100, costs = {{ '10.9.9.4' = 5 }} }}
+        {client}
+        location = 'near'"
+    );
+    let by_policy = format!(
+        "policy.via = {{ default = 'accept', term = [{{ then.next_hop = '10.0.0.1' }}] }}
+        {client}
+        export = 'via'"
+    );
+    let prefix = "10.1.0.0/16";
+    for (rest, senders) in [
+        (&near_twin, &[2, TWIN][..]),
+        (&near_twin, &[PE, 2, TWIN]),
+        (&by_policy, &[2]),
+        (&by_policy, &[PE, 2]),
+    ] {
+        let paths = Vec::from_iter(senders.iter().map(|&it| (it, prefix)));
+        let losses = Network::with_twin(rest, &paths).losses();
+        assert_eq!(
+            Vec::from_iter(losses.routes.iter().map(Key::to_string)),
+            [prefix]
+        );
+        assert!(losses.withheld.is_empty(), "{senders:?} with {rest}");
+    }
+}
+
+#[test]
+fn bug_3421_only_the_drained_sessions_routes_go_to_stale_paths_or_bring_backups() {
+    let limited = "[[peer]]\naddress = '10.0.0.7'\ngroup = 'g'\nmax_prefixes = 1";
+    let [own, twins] = ["10.1.0.0/16", "10.2.0.0/16"];
+    let paths = [
+        (PE, own),
+        (TWIN, twins),
+        (REFLECTOR, own),
+        (REFLECTOR, twins),
+    ];
+    let mut network = Network::with_twin(limited, &paths);
+    network.neighbours[usize::from(REFLECTOR) - 1].has_stale_routes = true;
+    let losses = network.losses();
+    assert_eq!(losses.routes.len(), 2);
+    assert_eq!(
+        Vec::from_iter(losses.moved_to_stale.iter().map(Key::to_string)),
+        [own]
+    );
+    assert_eq!(losses.backups[&address(7)][&Family::Ipv4], 1);
 }
