@@ -19,7 +19,7 @@ If the table has an alternative that some peer is not sent, or a stale path woul
 1. Judge, and refuse or drain.
 2. Wait for the receipt.
 3. Note which alternatives the Loc-RIB has, and wait for a receipt of all decisions up to then.
-4. Judge again, counting only those. Repeat from 3 after two seconds while the list shrinks.
+4. Judge again, counting only those. After two seconds, repeat from 3 if a listed route has gained an alternative. If that receipt comes too late, those routes stay listed (bug 3422).
 5. Check that the session is still the same.
 
 ## Options

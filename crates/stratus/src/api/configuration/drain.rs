@@ -1,6 +1,6 @@
 //! Draining a peer (RFC 8326). That is an edit of the configuration, followed by a wait for the clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -230,6 +230,7 @@ impl Api {
         }
         let drain = self.drain_in_force(peer).await?;
         let (mut lacking, mut ended) = (usize::MAX, first.ended);
+        let mut earlier: Option<(Receipt, BTreeSet<Key>)> = None;
         loop {
             let decided = self.outage(&drain).await?;
             let decided = (self.fold(Table::LocRib, decided, Outage::note_decided)).await?;
@@ -240,17 +241,36 @@ impl Api {
             ended.dedup();
             last.ended.clone_from(&ended);
             if !last.complete {
-                return Ok((last, None));
+                // Only the late backups are unconfirmed, so their routes stay listed.
+                let Some((complete, mut listed)) = earlier else {
+                    return Ok((last, None));
+                };
+                let mut now = self.losses_now(peer).await?;
+                now.routes.append(&mut listed);
+                return Ok((Receipt { ended, ..complete }, Some(now)));
             }
             let outage = self.outage(&self.drain_in_force(peer).await?).await?;
-            let losses = self.losses(outage.after(decided)).await?;
+            let mut losses = self.losses(outage.after(decided)).await?;
             let count = losses.routes.len();
             let is_shrinking = count < std::mem::replace(&mut lacking, count);
             if count == 0 || !is_shrinking || Instant::now() + BACKUP_TIME >= deadline {
                 return Ok((last, Some(losses)));
             }
             sleep(BACKUP_TIME).await;
+            // Lagging clients make a receipt slow, and only a new alternative needs one.
+            let mut now = self.losses_now(peer).await?;
+            if losses.routes.is_subset(&now.routes) {
+                return Ok((last, Some(now)));
+            }
+            now.routes.append(&mut losses.routes);
+            earlier = Some((last, now.routes));
         }
+    }
+
+    /// It counts alternatives that no receipt covers yet.
+    async fn losses_now(&self, peer: IpAddr) -> Result<Losses, Failure> {
+        let outage = self.outage(&self.drain_in_force(peer).await?).await?;
+        self.losses(outage).await
     }
 }
 

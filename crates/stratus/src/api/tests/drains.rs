@@ -86,6 +86,57 @@ async fn bug_3152_a_drain_gives_no_all_clear_without_the_session() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bug_3422_a_client_that_lags_later_does_not_undo_a_drains_answer() {
+    use tokio::time::{Instant, sleep_until};
+    // The second is a backup, which no client confirms.
+    for (late, is_waited_for) in [("10.9.0.0/16", false), ("10.1.0.0/16", true)] {
+        let mut bench = with_peer("").await;
+        bench.announce("10.1.0.0/16");
+        bench.run(1).await;
+        // This leaves time for one round. Its last seconds, after the receipt, go into reading the routes.
+        let (one_round, mut took) = (
+            format!("/v1/peers/{PEER}/drain?timeout_s=6"),
+            Duration::ZERO,
+        );
+        for _ in 0..2 {
+            let began = Instant::now();
+            ask(&mut bench, "post", &one_round).await;
+            took = began.elapsed();
+        }
+        let lags_from = Instant::now() + took - Duration::from_secs(2);
+        let path = format!("/v1/peers/{PEER}/drain?timeout_s=100");
+        let drain = request(bench.api(0), "post", &path, String::new());
+        let path = format!("/v1/own-routes?prefix={late}");
+        let body = json!({"next_hop": "192.0.2.254"}).to_string();
+        let add = request(bench.api(0), "put", &path, body);
+        let both = async {
+            let add = async {
+                sleep_until(lags_from).await;
+                add.await
+            };
+            tokio::join!(async { (drain.await, lags_from.elapsed()) }, add).0
+        };
+        let acknowledge = |bench: &mut Bench| {
+            if Instant::now() < lags_from {
+                bench.acknowledge();
+            }
+        };
+        let ((_, answer), waited) = bench.serve_with(both, acknowledge).await;
+        let answer: Value = serde_json::from_str(&answer).unwrap();
+        assert_eq!(answer["receipt"]["complete"], true, "{took:?}: {answer}");
+        assert_eq!(
+            answer["without_alternative"]["prefixes"],
+            json!(["10.1.0.0/16"])
+        );
+        assert_eq!(
+            waited > Duration::from_secs(50),
+            is_waited_for,
+            "{waited:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn bug_3140_a_receipt_waits_for_the_last_withdrawals() {
     let mut bench = with_peer("").await;
     originate(&mut bench, "10.1.0.0/16").await;
