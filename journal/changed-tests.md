@@ -590,10 +590,11 @@ Each second reader was a tester of the fixes, who wrote none of them.
 | The sample `03 03 8906` of the codec | It asked for a reserved bit to be passed on (bug 3181). `codec/flowspec.rs` tries every operator in its place. | Stricter on the wire. Its text in hexadecimal is no longer read back there. |
 | The test of short merits | Its lengths lie around 127, not 255 (bug 3186). | As strict. |
 | `a_new_writer_keeps_the_costs_until_it_has_seen_every_node` | It demanded bug 3161, and two tests replace it. The helper of its neighbours reads each state nine times. | The replacement is sound. The helper is weaker, as it misses a cost that is briefly wrong. |
+| Two tests of bug 3161, and the search of kernel costs | They demanded bugs 3402 and 3403, and were cut back. The search has no rise beside a crashed daemon, which is open, and has rises that spare the nearest node. | None |
 | The rows that handed over with 4833e38c | That is now refused (bug 3108). They use 1a59e251, and those of 1195 and 1951 an operator's bit in place of a prefix's. The second rows of 2070 and 2320 tested what that release lacked, and are deleted. | As strict, though no hand-over has spare bits after a prefix now. |
 | `label_stacks_pass_both_hand_overs.py` | Deleted, as only 4833e38c accepts those stacks. | Weaker: they can still arrive by way of 0.3.0, which passed by hand. |
-| `crowd_overruns_a_true_link_rate.py` | Its row has 4,200 clients. The tables of 6,000 need 32.5 s on its links, so the lab's P3 fails although no session ends. 0.3.0 fails with 4,200 too. | SECOND3025 |
-| `drain_vpns` in `drains_and_own_routes.py` | It expected bug 3141's list, and now expects both prefixes. | SECONDDRAIN |
-| The check at EoRR in `export/tests/bench.rs` | It looks only at that family's stale routes. | SECONDEORR |
+| `crowd_overruns_a_true_link_rate.py` | Its row has 4,200 clients. The tables of 6,000 need 32.5 s on its links, so the lab's P3 fails although no session ends. 0.3.0 fails with 4,200 too. | The arithmetic holds. It would rather keep 6,000 clients, with a smaller table. |
+| `drain_vpns` in `drains_and_own_routes.py` | It expected bug 3141's list, and now expects both prefixes. | As strict. |
+| The check at EoRR in `export/tests/bench.rs` | It looks only at that family's stale routes. | The same for one family, and right for two. |
 | The helper `reset` in `restart_tests.rs` | Its segment comes a second later, as its sessions come from a takeover (bug 2741). | None |
 | `export/tests/search/time.rs` | A new variant of the search, in which time runs out. It allows ten times the pulls, and checks markers under churn only for steady routes. The old variants are unchanged. | None |
