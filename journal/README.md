@@ -190,7 +190,7 @@ An entry describes the code and the figures of its day. [The architecture](../do
 | How are the figures taken, and against what? | [measuring](measuring.md), [full-sizes](full-sizes.md), [first-version](first-version.md) |
 | What can grow, how far, and who pays? | [bounds](bounds.md) |
 | Which test guards each old defect? | [defects](defects.md) |
-| Which bugs are mended or open, and what did the fixes cost? | [bugs](bugs.md), [cost-of-the-fixes](cost-of-the-fixes.md), [cost-of-exact-export](cost-of-exact-export.md), [cost-of-protocol-17](cost-of-protocol-17.md), [checks-of-protocol-17](checks-of-protocol-17.md), [cost-of-protocol-18](cost-of-protocol-18.md), [checks-of-protocol-18](checks-of-protocol-18.md), [changed-tests](changed-tests.md) |
+| Which bugs are mended or open, and what did the fixes cost? | [bugs](bugs.md), [cost-of-the-fixes](cost-of-the-fixes.md), [cost-of-exact-export](cost-of-exact-export.md), [cost-of-protocol-17](cost-of-protocol-17.md), [checks-of-protocol-17](checks-of-protocol-17.md), [cost-of-protocol-18](cost-of-protocol-18.md), [cost-of-protocol-20](cost-of-protocol-20.md), [checks-of-protocol-18](checks-of-protocol-18.md), [changed-tests](changed-tests.md) |
 | How fast is it beside the release f675947c? | [speed-as-deployed](speed-as-deployed.md), [figures-of-0.2](figures-of-0.2.md) |
 | Where does the time go, and what should be sped up first? | [where-the-time-goes](where-the-time-goes.md) |
 | What is built, and not in the program? | [shelved-work](shelved-work.md) |

@@ -1110,7 +1110,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 3040 | [a client's second family gets a moved MAC's withdrawal first](bugs/export/bug-3040-second-family-loses-the-order.md) | mended |
 | 3041 | [End-of-RIB takes moving MACs away from a restarting client](bugs/export/bug-3041-end-of-rib-takes-moving-macs-away.md) | mended |
 | 3042 | [after a takeover in a first table, a moved MAC is withdrawn first](bugs/export/bug-3042-takeover-in-a-first-table.md) | mended |
-| 3043 | [two rare forms of withdrawal leave a labelled route for good](bugs/families/bug-3043-withdrawal-leaves-a-labelled-route.md) | mended |
+| 3043 | [two rare forms of withdrawal leave a labelled route for good](bugs/families/bug-3043-withdrawal-leaves-a-labelled-route.md) | **open in part** |
 | 3100 | [an older file undid another author's `peer enable`](bugs/changes/bug-3100-older-file-undoes-an-enable.md) | mended |
 | 3101 | [an older file brought back a blackhole that a program had removed](bugs/changes/bug-3101-older-file-brings-a-blackhole-back.md) | mended |
 | 3102 | [after a rollback, a file could not remove its own blackhole or drain](bugs/changes/bug-3102-rollback-makes-a-files-order-stay.md) | mended |
@@ -1140,7 +1140,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 3128 | [concurrent bulk edits took a node past its budget](bugs/memory/bug-3128-concurrent-edits.md) | mended |
 | 3129 | [a line break in a description forges lines of output](bugs/answers/bug-3129-description-forges-rows.md) | **open** |
 | 3130 | [a request that is refused for its token's role leaves no trace](bugs/answers/bug-3130-refusals-leave-no-trace.md) | **open** |
-| 3131 | [a receipt skipped a helper that kept our routes](bugs/answers/bug-3131-receipt-skips-a-helper.md) | mended |
+| 3131 | [a receipt skipped a helper that kept our routes](bugs/answers/bug-3131-receipt-skips-a-helper.md) | **open in part** |
 | 3132 | [one dead client made every drain time out](bugs/maintenance/bug-3132-dead-client-blocks-drains.md) | mended |
 | 3133 | [a range that is placed by its update group forgets its hold-downs](bugs/memory/bug-3133-placed-range-loses-hold-downs.md) | **open** |
 | 3140 | [a receipt came before the withdrawals](bugs/answers/bug-3140-receipt-before-the-withdrawals.md) | mended |
@@ -1164,7 +1164,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 3158 | [with all nodes dead, the shipped alerts only warn](bugs/answers/bug-3158-dead-cluster-only-warns.md) | **open** |
 | 3159 | [a drain counted a stale or unreachable alternative](bugs/maintenance/bug-3159-dead-alternative.md) | mended |
 | 3160 | [when all nodes lost the IGP, half of a table was kept](bugs/igp/bug-3160-half-a-table-is-kept.md) | mended |
-| 3161 | [a kernel cost stayed below every node's metric for good](bugs/igp/bug-3161-cost-stays-too-low.md) | mended |
+| 3161 | [a kernel cost stayed below every node's metric for good](bugs/igp/bug-3161-cost-stays-too-low.md) | **open** |
 | 3162 | [draining or restarting the writer moved best paths](bugs/igp/bug-3162-cost-changes-with-its-writer.md) | mended |
 | 3163 | [an interrupted IPv6 dump made living next hops unreachable](bugs/igp/bug-3163-dump-skips-living-routes.md) | mended |
 | 3164 | [ingress failover killed a slow hook before it had moved the route](bugs/ingress/bug-3164-failover-outruns-the-hook.md) | mended |
@@ -1206,10 +1206,17 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 3344 | [an appended certificate authority is ignored after a missing line break or a byte order mark](bugs/access/bug-3344-appended-authority-is-ignored.md) | **open** |
 | 3345 | [a healthy shadow suspects its own nodes, and a hand-over then skips their check](bugs/upgrade/bug-3345-shadow-suspects-its-nodes.md) | **open** |
 | 3346 | [a hand-over goes to a cluster in which most nodes have no uplink](bugs/upgrade/bug-3346-hand-over-without-uplinks.md) | **open** |
+| 3400 | [a dead PE stayed best while the kernel's table grew](bugs/igp/bug-3400-growing-table-hides-a-dead-pe.md) | mended |
+| 3401 | [a removed node's metric decided best paths for good](bugs/igp/bug-3401-removed-node-keeps-its-cost.md) | mended |
+| 3402 | [a cost rose above a sound node's metric for good](bugs/igp/bug-3402-cost-rises-above-the-nearest-node.md) | mended |
+| 3403 | [the failure of one node's link moved best paths if it had come up late](bugs/igp/bug-3403-late-link-lets-one-node-move-paths.md) | mended |
 | 3405 | [under a hook, a drain towards a node that peers did not reach ended BFD sessions](bugs/ingress/bug-3405-deaf-target-outlasts-bfd.md) | mended |
 | 3410 | [a shown file put an older prefix list and password back](bugs/changes/bug-3410-shown-file-undoes-a-newer-list.md) | mended |
 | 3411 | [a short trial that lapsed kept a mistyped TCP-AO key](bugs/changes/bug-3411-lapsed-trial-keeps-a-mistyped-key.md) | mended |
 | 3412 | [a rollback over a command of 0.3.0 undid none of the files' orders](bugs/changes/bug-3412-rollback-over-an-old-command.md) | mended |
+| 3420 | [the drain of an eBGP customer was refused](bugs/maintenance/bug-3420-drain-of-a-customer-refused.md) | mended |
+| 3421 | [neither session of a dual-stack router could be drained](bugs/maintenance/bug-3421-drain-of-a-dual-stack-router-refused.md) | mended |
+| 3422 | [with lagging clients, a drain threw a finished answer away](bugs/maintenance/bug-3422-late-round-drops-the-answer.md) | mended |
 
 Cases 2010, 2011, 2070, 2102 and 2141 name no bug. They test [editing peers](editing-peers.md), [key chains](key-chains.md), [counters](counters-and-ages.md), [placement](placement-by-group.md) and [slow readers](slow-readers.md).
 Nor do 2300 to 2303, 2320, 2340, 2341, 2360, 2361, 2440, 2480, 2520 and 2521, which test history, tokens, syslog, drains, `local_as`, further addresses, the steering hook, the kernel's IGP, joiners, path ids and VPN floods.

@@ -204,9 +204,17 @@ fn bug_3043_a_withdrawal_that_repeats_the_labels_finds_its_route_however_it_is_r
         let [with_bit, without] = [1, 0].map(|bit| format!("48 00064{bit} 200111b80001"));
         check(session(Family::Ipv6Labelled), &with_bit, &without);
     }
-    // The route distinguisher shows that this is a stack.
+}
+
+/// A known issue. Only the route distinguisher shows that this is a stack.
+#[test]
+#[should_panic = "bug 3043"]
+fn so_does_one_in_a_vpn_that_begins_with_the_withdrawals_label_without_any_setting() {
     let stack = "a0 800000 03e811 0000fde800000001 20010db80003";
-    check((Family::Vpnv6, 0, AmbiguousLabels::Refuse), stack, stack);
+    let mut session = Session::new(Family::Vpnv6, 0);
+    session.dialect.ambiguous_labels = AmbiguousLabels::Refuse;
+    assert_eq!(session.announce(stack).len(), 1);
+    assert_eq!(session.withdraw(stack), [""; 0], "bug 3043");
 }
 
 #[test]
