@@ -591,6 +591,7 @@ Each second reader was a tester of the fixes, who wrote none of them.
 | The test of short merits | Its lengths lie around 127, not 255 (bug 3186). | As strict. |
 | `a_new_writer_keeps_the_costs_until_it_has_seen_every_node` | It demanded bug 3161, and two tests replace it. The helper of its neighbours reads each state nine times. | The replacement is sound. The helper is weaker, as it misses a cost that is briefly wrong. |
 | Two tests of bug 3161, and the search of kernel costs | They demanded bugs 3402 and 3403, and were cut back. The search has no rise beside a crashed daemon, which is open, and has rises that spare the nearest node. | None |
+| The test of bug 3043 | Its line for a VPN without `"stack"` is an expected failure, as that part of the fix was undone. | None |
 | The rows that handed over with 4833e38c | That is now refused (bug 3108). They use 1a59e251, and those of 1195 and 1951 an operator's bit in place of a prefix's. The second rows of 2070 and 2320 tested what that release lacked, and are deleted. | As strict, though no hand-over has spare bits after a prefix now. |
 | `label_stacks_pass_both_hand_overs.py` | Deleted, as only 4833e38c accepts those stacks. | Weaker: they can still arrive by way of 0.3.0, which passed by hand. |
 | `crowd_overruns_a_true_link_rate.py` | Its row has 4,200 clients. The tables of 6,000 need 32.5 s on its links, so the lab's P3 fails although no session ends. 0.3.0 fails with 4,200 too. | The arithmetic holds. It would rather keep 6,000 clients, with a smaller table. |

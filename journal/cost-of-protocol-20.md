@@ -23,6 +23,24 @@ Neither scenario shows a cost, but for a tenth in `mac-moves` and one slow `pe-r
 A tester, on four busy cores and in few runs, found costly joins twice as fast, and a far peer's table beside 900 talking peers 30% slower.
 It also left one lead, in both programs: while a node returned behind 20 Mbit/s during first tables, a few prompt clients heard no change for up to 36 s (45 s before).
 
+## The full sizes
+
+`make scale` passed in one run on a quiet machine, with the program of a856f117. Growth is over the baseline, in processor time, bytes to peers and bytes between nodes.
+
+```text
+part               result took_s probe_ms cpu_s peers_GB nodes_GB  growth_%     figures
+kestrel            ok         76      634   554   107.58    9.720  +9/-0/+5     load 4.8s, join 1.3s, burst 23ms, burst-wide 21ms, withdraw 4.6s, announce 4.0s, 411MiB
+kestrel-kill       ok         77      715   511    86.63    8.180  -5/-1/+4     burst 54ms fault, burst-leader 75ms fault, 405MiB
+signed-sites       ok         92      692   897    91.46    4.309  -13/+2/+4    load 5.8s, join 7.4s, trickle 85ms, burst 109ms, site-lost 325ms fault, 695MiB
+services           ok         42      678   415    29.98    6.104  +4/-0/-2     connect 11.6s, burst 40ms, mass-withdraw 205ms, 1609MiB
+data-centre        ok         51      678   381    75.05    4.838  -3/+0/-2     connect 3.6s, churn 144ms, death 336ms fault, 566MiB
+many-talkers       ok         28      677   210   186.39    2.695  -8/+0/+2     load 13.8s, 746MiB
+rejoin-in-a-crowd  ok         88      678   603   112.23   14.880  +12/-0/+18   restart 9.9s settled, restart 67ms, 957MiB
+services-slow      ok         37      677   270    21.15   10.103  +12/+0/-12   connect 27.4s, 2039MiB
+```
+
+`rejoin-in-a-crowd` grew most, and the deaths of `kestrel-kill` took 54 and 75 ms, against the baseline's 36 and 65. Neither was traced.
+
 ## What the fixes broke
 
 Testers of the fixes found twelve faults within half an hour: bugs 3400 to 3405, 3410 to 3412, and 3420 to 3422. Nearly all came from a new rule that guessed, where the old program had done nothing.
