@@ -599,3 +599,4 @@ Each second reader was a tester of the fixes, who wrote none of them.
 | The check at EoRR in `export/tests/bench.rs` | It looks only at that family's stale routes. | The same for one family, and right for two. |
 | The helper `reset` in `restart_tests.rs` | Its segment comes a second later, as its sessions come from a takeover (bug 2741). | None |
 | `export/tests/search/time.rs` | A new variant of the search, in which time runs out. It allows ten times the pulls, and checks markers under churn only for steady routes. The old variants are unchanged. | None |
+| `closed_windows_reopen_across_a_takeover` | The first window, at whose end the peer must stop, is 3 KB and not 16 (bug 3022). The tolerance is the same. | None |

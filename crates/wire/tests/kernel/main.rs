@@ -171,7 +171,7 @@ fn closed_windows_reopen_across_a_takeover() {
         speaker.run_for(ms(1_000));
         // A scaled window counts in steps of 128 bytes, so the peer stops in the last step.
         let received = speaker.sessions[0].connection.committed_input();
-        assert!((16_384 - 127..=16_384).contains(&received), "{received}");
+        assert!((3_072 - 127..=3_072).contains(&received), "{received}");
         speaker.take_over(ms(100));
         speaker.run_for(ms(500));
         speaker.plan.window_bytes = MB;
